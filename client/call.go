@@ -59,7 +59,7 @@ func (c *Client) newCall() any {
 	return created
 }
 
-// selectLimiter keeps a backlog of reads, such as the retries after an outage, from refusing writes.
+// selectLimiter keeps a queue of reads, such as the retries after an outage, from refusing writes.
 func (c *Client) selectLimiter(request *request) *callLimiter {
 	if request.kind == frontend.OperationRead {
 		return &c.readLimiter

@@ -16,14 +16,14 @@ const (
 	minLateProbeCount = 4
 	// minKeyLimit keeps a process that is busy with other work from refusing a light load.
 	minKeyLimit = 4096
-	// maxBurstKeys bounds the backlog that builds up before the probes have shown an overload. Fewer keys never show
+	// maxBurstKeys bounds the queue that builds up before the probes have shown an overload. Fewer keys never show
 	// one: in a starved process, the callers of a burst arrive over any length of time, and delay any number of probes.
 	maxBurstKeys = 100_000
 	// limitLinger is how long a limit outlasts its last refusal.
 	limitLinger = 2 * flow.LatencyTarget
 )
 
-const reasonCallBacklog = "this process starts calls faster than it can finish them"
+const reasonCallQueue = "this process starts calls faster than it can finish them"
 
 // callLimiter bounds the keys of concurrent calls while goroutines wait too long for a processor or a turn (I9).
 // The goroutines that read replies wait there too, so further calls would make all of them late.
@@ -59,7 +59,7 @@ func (l *callLimiter) startCall(keyCount int) error {
 	limit, activeKeyCount := l.limit.Load(), l.activeKeyCount.Load()
 	if limit > 0 && activeKeyCount >= limit || activeKeyCount >= maxBurstKeys && l.isLate() {
 		l.hasRefused.Store(true)
-		return &RefusedError{Code: RefusalOverloaded, RetryAfter: flow.LatencyTarget, Reason: reasonCallBacklog}
+		return &RefusedError{Code: RefusalOverloaded, RetryAfter: flow.LatencyTarget, Reason: reasonCallQueue}
 	}
 	l.activeKeyCount.Add(int64(keyCount))
 	return nil
@@ -67,7 +67,7 @@ func (l *callLimiter) startCall(keyCount int) error {
 
 func (l *callLimiter) finishCall(keyCount int) { l.activeKeyCount.Add(-int64(keyCount)) }
 
-// endBurst follows an empty backlog. It also ends an expired limit, because no probe runs without calls.
+// endBurst follows an empty queue. It also ends an expired limit, because no probe runs without calls.
 func (l *callLimiter) endBurst() {
 	l.burstKeyCount.Store(0)
 	if l.limit.Load() > 0 && l.hasLimitExpired(time.Now()) {

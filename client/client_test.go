@@ -90,7 +90,7 @@ func TestLimits(t *testing.T) {
 	_, client := startSocketFleet(t, 1)
 	ctx := t.Context()
 	value := bytes.Repeat([]byte("01234567"), keyspace.MaxValueBytes/8)
-	// Together the values exceed the node's buffer budget.
+	// Together the values exceed the node's buffer limit.
 	keys := make([]string, 24)
 	for index := range keys {
 		keys[index] = fmt.Sprintf("%0*d", keyspace.MaxKeyBytes, index)

@@ -174,7 +174,7 @@ func TestShutdownAcknowledgesPendingWrite(t *testing.T) {
 			t.Fatalf("Set = %+v, %v, expected an acknowledgement from %s", result, err, owner.name)
 		}
 		time.Sleep(3 * router.TickInterval)
-		if usedBytes := owner.budget.GetUsedBytes(); usedBytes != 0 {
+		if usedBytes := owner.bufferLimit.GetUsedBytes(); usedBytes != 0 {
 			t.Errorf("used bytes = %d, expected 0 once the client has closed its connection", usedBytes)
 		}
 	})
@@ -238,7 +238,7 @@ func refuseRequest(*frontend.Request) (frontend.Result, bool) {
 	return newRefusal(70*time.Millisecond, "over budget"), true
 }
 
-func TestBudgetRefusalIsNotRetried(t *testing.T) {
+func TestLimitRefusalIsNotRetried(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fleet := startFleet(t, 2, 2)
 		key := fleet.putKey("price", fleet.nodes[0], "1")
@@ -358,7 +358,7 @@ func TestOnlyNodePauses(t *testing.T) {
 	})
 }
 
-func TestBudgetRefusalPausesHedges(t *testing.T) {
+func TestLimitRefusalPausesHedges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fleet := startFleet(t, 2, 1)
 		keys, node := fleet.putKeys(100), fleet.nodes[0]

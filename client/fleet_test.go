@@ -38,9 +38,9 @@ const (
 // testNode is a fake cache node behind the real protocol server.
 type testNode struct {
 	*frontendtest.Node
-	name   string
-	budget *frontend.BufferBudget
-	server *native.Server
+	name        string
+	bufferLimit *frontend.BufferLimit
+	server      *native.Server
 	// Tests set authenticator and tlsConfig before a client connects.
 	authenticator *auth.Authenticator
 	tlsConfig     *tls.Config
@@ -54,8 +54,8 @@ type testNode struct {
 }
 
 func newTestNode(member wire.Member) *testNode {
-	node := &testNode{Node: frontendtest.NewNode(member), name: member.Name, budget: frontend.NewBufferBudget(16 << 20)}
-	node.server = native.NewServer(node.Node, node.budget, slog.New(slog.DiscardHandler))
+	node := &testNode{Node: frontendtest.NewNode(member), name: member.Name, bufferLimit: frontend.NewBufferLimit(16 << 20)}
+	node.server = native.NewServer(node.Node, node.bufferLimit, slog.New(slog.DiscardHandler))
 	node.authenticator = auth.NewAuthenticator(auth.AccessWrite)
 	node.start()
 	return node

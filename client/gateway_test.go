@@ -46,7 +46,7 @@ func (f *gatewayFleet) listGateways() (directory []native.Gateway) {
 
 func (f *virtualFleet) listConnected() (connected []*testNode) {
 	for _, node := range f.nodes {
-		if node.budget.GetUsedBytes() > 0 {
+		if node.bufferLimit.GetUsedBytes() > 0 {
 			connected = append(connected, node)
 		}
 	}

@@ -58,7 +58,7 @@ func TestSlowRepliesOfAGatewayCauseNoPing(t *testing.T) {
 	})
 }
 
-func TestGrowingBacklogDoesNotEndTheRounds(t *testing.T) {
+func TestGrowingQueueDoesNotEndTheRounds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fleet := startFleet(t, 1, 64)
 		keys := fleet.putKeys(200)
@@ -149,7 +149,7 @@ func (f *virtualFleet) countBatches(clients []*Client, keys []string) (counts []
 	return counts
 }
 
-func TestSendersBelowTheirOwnBudgetFollowTheNodesSpacing(t *testing.T) {
+func TestSendersBelowTheirOwnLimitFollowTheNodesSpacing(t *testing.T) {
 	testsize.SkipIfShort(t)
 	synctest.Test(t, func(t *testing.T) {
 		fleet := startFleet(t, 1, 4)

@@ -75,8 +75,8 @@ func TestFirstNodeAfterOutageTakesBoundedShareOfLoad(t *testing.T) {
 				substitutedCount++
 			}
 		}
-		if substitutedCount == 0 || substitutedCount > router.MaxSubstituteBacklog {
-			t.Errorf("%s answered %d keys of other nodes, expected 1 to %d", survivor.name, substitutedCount, router.MaxSubstituteBacklog)
+		if substitutedCount == 0 || substitutedCount > router.MaxSubstituteLag {
+			t.Errorf("%s answered %d keys of other nodes, expected 1 to %d", survivor.name, substitutedCount, router.MaxSubstituteLag)
 		}
 		requireNothingPending(t, client)
 	})

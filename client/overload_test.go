@@ -80,7 +80,7 @@ func TestOverloadedNodeIsThrottledAndItsLoadStays(t *testing.T) {
 	})
 }
 
-func TestRedirectsDrawOnTheBudgetAndAreMarked(t *testing.T) {
+func TestRedirectsDrawOnTheLimitAndAreMarked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fleet := startFleet(t, 2, 1)
 		keys := fleet.putKeys(50)
@@ -96,7 +96,7 @@ func TestRedirectsDrawOnTheBudgetAndAreMarked(t *testing.T) {
 	})
 }
 
-func TestBacklogOfReadsRefusesNoWrite(t *testing.T) {
+func TestQueueOfReadsRefusesNoWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fleet := startFleet(t, 1, 1)
 		keys := fleet.putKeys(1)

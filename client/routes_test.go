@@ -78,7 +78,7 @@ func TestClientFollowsPlacement(t *testing.T) {
 				requireAnswerFrom(t, client, key, fleet.getOwnerName("r0", key))
 			}
 		}
-		if usedBytes := fleet.nodes[0].budget.GetUsedBytes(); usedBytes != 0 {
+		if usedBytes := fleet.nodes[0].bufferLimit.GetUsedBytes(); usedBytes != 0 {
 			t.Errorf("the node that left uses %d bytes, expected its connection to be closed", usedBytes)
 		}
 

@@ -114,14 +114,14 @@ func TestSilentShardsCostOnlyTheirOwnKeys(t *testing.T) {
 		for _, node := range slices.Concat(fleet.listNodes(1), fleet.listNodes(2), fleet.listNodes(3)) {
 			node.isPaused.Store(true)
 		}
-		var backlog sync.WaitGroup
-		defer backlog.Wait()
+		var pendingQueue sync.WaitGroup
+		defer pendingQueue.Wait()
 		for index := range 3 * maxPendingKeys {
-			backlog.Go(func() { _, _ = client.Set(t.Context(), fleet.keys[1+index%3], []byte("12")) })
+			pendingQueue.Go(func() { _, _ = client.Set(t.Context(), fleet.keys[1+index%3], []byte("12")) })
 		}
 		synctest.Wait()
 		for index := range 3 * maxPendingKeys {
-			backlog.Go(func() { _, _ = client.Get(t.Context(), fleet.keys[1+index%3]) })
+			pendingQueue.Go(func() { _, _ = client.Get(t.Context(), fleet.keys[1+index%3]) })
 		}
 		synctest.Wait()
 		if _, err := client.Set(t.Context(), fleet.keys[0], []byte("12")); err != nil {

@@ -24,7 +24,7 @@ func startFilledServer(t *testing.T) (node *frontendtest.Node, address string) {
 		t.Fatal(err)
 	}
 	node = frontendtest.NewNode(wire.Member{})
-	server := resp.NewServer(resp.Options{Node: node, Budget: frontend.NewBufferBudget(64 << 20), Logger: slog.New(slog.DiscardHandler)})
+	server := resp.NewServer(resp.Options{Node: node, BufferLimit: frontend.NewBufferLimit(64 << 20), Logger: slog.New(slog.DiscardHandler)})
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = server.Serve(t.Context(), listener) })
 	t.Cleanup(serving.Wait)

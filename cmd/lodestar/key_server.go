@@ -61,7 +61,7 @@ func (c *keyServerFlags) buildMember(fleet *config.Fleet) (member wire.Member, e
 func (c *keyServerFlags) startProcess(fleet *config.Fleet, role pki.Role, member wire.Member, clientBytes int64) (*daemon.Process, error) {
 	// The heap is small, so its limit paces the collector.
 	debug.SetGCPercent(400)
-	c.ClientBudget = frontend.NewBufferBudget(clientBytes)
+	c.ClientBufferLimit = frontend.NewBufferLimit(clientBytes)
 	return daemon.Start(c.Options, fleet, config.Process{
 		Name: c.Name, Role: role, Region: c.Region, Host: c.Host, HTTPAddr: member.HTTPAddr, RPCAddr: member.RPCAddr, Shard: fleet.GetShard(),
 	})
@@ -107,19 +107,19 @@ func (s *keyServer) openClientPort() {
 
 // attachNode creates the servers. tlsBytes is from the role's memory plan, and options has what else is particular to it.
 func (s *keyServer) attachNode(node frontend.Node, tlsBytes int64, options resp.Options) {
-	p, budget := s.process, s.flags.ClientBudget
+	p, bufferLimit := s.process, s.flags.ClientBufferLimit
 	promauto.With(p.Registry).NewGauge(prometheus.GaugeOpts{
 		Name: "lodestar_node_info", Help: "Always 1. The label is the identity in the replies of this cache node or gateway.",
 		ConstLabels: prometheus.Labels{"identity": node.GetIdentity()},
 	}).Set(1)
-	options.Connections = quota.NewConnectionTable(budget, p.Fleet.GetMaxConnections(p.Self.Role))
+	options.Connections = quota.NewConnectionTable(bufferLimit, p.Fleet.GetMaxConnections(p.Self.Role))
 	options.Connections.TLSBytes = tlsBytes
 	p.HTTPListener = httpapi.Attach(p.HTTPServer, p.Mux, p.HTTPListener, httpapi.Options{
-		Node: node, Budget: budget, Authenticator: p.Authenticator, Shedder: options.Shedder, Connections: options.Connections,
+		Node: node, BufferLimit: bufferLimit, Authenticator: p.Authenticator, Shedder: options.Shedder, Connections: options.Connections,
 	})
-	s.native = native.NewServer(node, budget, p.Logger)
+	s.native = native.NewServer(node, bufferLimit, p.Logger)
 	s.native.Shedder, s.native.Regions = options.Shedder, p.Fleet.Regions
-	options.Node, options.Budget, options.AdoptNative = node, budget, s.native.Adopt
+	options.Node, options.BufferLimit, options.AdoptNative = node, bufferLimit, s.native.Adopt
 	options.Logger, options.Registerer, options.Authenticator = p.Logger, p.Registry, p.Authenticator
 	s.resp = resp.NewServer(options)
 }

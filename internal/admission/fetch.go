@@ -16,7 +16,7 @@ const (
 	// maxReplyMargin is the part of a timeout left for the round trip to the requester.
 	maxReplyMargin = 100 * time.Millisecond
 
-	// A class that has been backlogged for overloadInterval is overloaded, not
+	// A class that has been queued for overloadInterval is overloaded, not
 	// absorbing a burst. A long queue then adds delay and no throughput, so it
 	// is held to overloadQueueSpan.
 	overloadInterval  = 500 * time.Millisecond
@@ -138,9 +138,9 @@ func (s *Server) findRefusal(fetch *wire.Fetch, unsentBytes int) (refusal, bool)
 }
 
 func (s *Server) isOverloaded(class *queueNode) bool {
-	// The backlog of an origin restart is a burst, which takes up to a window to clear.
-	backloggedSince := max(class.backloggedSince, s.suspension.endedAt.Add(window))
-	return class.leaseCount > 0 && !s.isSuspended() && s.env.Now().Sub(backloggedSince) > overloadInterval
+	// The queue of an origin restart is a burst, which takes up to a window to clear.
+	queuedSince := max(class.queuedSince, s.suspension.endedAt.Add(window))
+	return class.leaseCount > 0 && !s.isSuspended() && s.env.Now().Sub(queuedSince) > overloadInterval
 }
 
 // canStartInTime estimates whether a read that has aheadCount leases before it

@@ -37,10 +37,10 @@ type queueNode struct {
 	weight   int
 	// leaseCount counts the leases at or below this node.
 	leaseCount int
-	// backloggedSince is when leaseCount last rose from 0.
-	backloggedSince clock.Instant
-	// backloggedWeight sums the weights of the children that have leases.
-	backloggedWeight int
+	// queuedSince is when leaseCount last rose from 0.
+	queuedSince clock.Instant
+	// queuedWeight sums the weights of the children that have leases.
+	queuedWeight int
 	// pass is this node's virtual time; childPass is that of its last served child.
 	pass, childPass uint64
 
@@ -95,8 +95,8 @@ func (q *queue) pushLease(now clock.Instant, lease *fillLease) {
 	for node := flow; node != nil; node = node.parent {
 		if node.leaseCount++; node.leaseCount == 1 && node.parent != nil {
 			// An idle node saves up no credit.
-			node.pass, node.backloggedSince = max(node.pass, node.parent.childPass), now
-			node.parent.backloggedWeight += node.weight
+			node.pass, node.queuedSince = max(node.pass, node.parent.childPass), now
+			node.parent.queuedWeight += node.weight
 		}
 	}
 }
@@ -109,7 +109,7 @@ func (q *queue) removeLease(lease *fillLease) {
 	lease.element = nil
 	for node := flow; node != nil; node = node.parent {
 		if node.leaseCount--; node.leaseCount == 0 && node.parent != nil {
-			node.parent.backloggedWeight -= node.weight
+			node.parent.queuedWeight -= node.weight
 		}
 	}
 }
@@ -148,11 +148,11 @@ func (n *queueNode) chargeRead() {
 }
 
 // getFraction returns the fraction of the permits that the node gets while it
-// and the nodes that have leases now stay backlogged.
+// and the nodes that have leases now stay queued.
 func (n *queueNode) getFraction() float64 {
 	numerator, denominator := 1, 1
 	for node := n; node.parent != nil; node = node.parent {
-		totalWeight := node.parent.backloggedWeight
+		totalWeight := node.parent.queuedWeight
 		if node.leaseCount == 0 {
 			totalWeight += node.weight
 		}

@@ -36,9 +36,9 @@ func TestExportOfPartitionGainedAfterStartIsReplayed(t *testing.T) {
 	}
 }
 
-func TestServingNodeReplaysLongBacklogOnlyWithoutLiveOwner(t *testing.T) {
+func TestServingNodeReplaysLongQueueOnlyWithoutLiveOwner(t *testing.T) {
 	for name, test := range map[string]struct {
-		backlogCount     int
+		queueCount       int
 		isOtherOwnerLive bool
 		expectedSource   frontend.Source
 	}{
@@ -51,7 +51,7 @@ func TestServingNodeReplaysLongBacklogOnlyWithoutLiveOwner(t *testing.T) {
 			f.writeUnseen(priceKey)
 			f.assignToFirstNode(pricePartition)
 			node := f.startNode("r0-0", f.exportPrice(f.backend.getHead()))
-			for range test.backlogCount {
+			for range test.queueCount {
 				f.writeUnseen(catalogKey)
 			}
 			f.run(time.Second)

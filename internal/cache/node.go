@@ -50,8 +50,8 @@ type Node struct {
 	snapshots  *persist.Writer
 
 	admissions []*fill.Peer
-	// receiveBudget is that of the links to nodes and admission. The log's input never waits for it.
-	receiveBudget *rpc.ReceiveBudget
+	// receiveLimit is that of the links to nodes and admission. The log's input never waits for it.
+	receiveLimit *rpc.ReceiveLimit
 
 	isDraining     bool
 	drainStartedAt clock.Instant
@@ -68,7 +68,7 @@ func New(env rpc.Env, options Options) (*Node, error) {
 		return nil, fmt.Errorf("create the store: %w", err)
 	}
 	n := &Node{services: &services{env: env, options: options, metrics: newMetrics(options.Registerer, entries)}}
-	n.onTick, n.receiveBudget = n.tick, rpc.NewReceiveBudget(2*options.Memory.PeerBytes)
+	n.onTick, n.receiveLimit = n.tick, rpc.NewReceiveLimit(2*options.Memory.PeerBytes)
 	n.createParts(entries)
 	n.lease = lease.New(env, lease.Options{Member: options.Member, MaxStaleByFamily: options.MaxStaleByFamily, Logger: options.Logger})
 	n.log.Start(env, logHost{n}, logconsumer.Options{Replicas: options.Logs, Region: options.Member.Region, Logger: options.Logger})
@@ -102,7 +102,7 @@ func (n *Node) createParts(entries *store.Store) {
 	n.restorer = &restorer{services: shared, membership: n.membership, partitions: partitions, fills: n.fills, warmer: n.warmer}
 	n.snapshots = n.restorer.newSnapshotWriter()
 	n.warmer.snapshots = n.snapshots
-	n.warmer.connect(n.receiveBudget)
+	n.warmer.connect(n.receiveLimit)
 	partitions.fills, partitions.recipient, partitions.scan, partitions.snapshots = n.fills, n.warmer.recipient, n.warmer.scan, n.snapshots
 }
 
@@ -233,8 +233,8 @@ func (n *Node) HandleMessage(conn rpc.Conn, message wire.Message) {
 
 // HandleClose implements rpc.Handler. The requests of conn end by themselves.
 func (n *Node) HandleClose(conn rpc.Conn, _ error) {
-	n.responder.backlog.removeConn(conn)
-	n.warmer.chunkBacklog.removeConn(conn)
+	n.responder.pendingQueue.removeConn(conn)
+	n.warmer.chunkQueue.removeConn(conn)
 }
 
 // NewLocalReader implements frontend.Node.

@@ -55,7 +55,7 @@ func (r *peerReader) collectKeys(messages []wire.Message) {
 	}
 }
 
-// sendHit reports whether result answers fetch, and fits in the connection's own part of the replyBacklog.
+// sendHit reports whether result answers fetch, and fits in the connection's own part of the replyQueue.
 func (r *peerReader) sendHit(fetch *wire.Fetch, result *frontend.Result, output rpc.Output) bool {
 	evidence := result.Evidence
 	isAcceptable := result.Status == frontend.StatusOK && evidence.LogID == fetch.Required.LogID && evidence.AsOf >= fetch.Required.Index

@@ -143,7 +143,7 @@ func (n *Node) connectPeer(address rpc.Address) *fill.Peer {
 				n.warmer.recipient.HandleChunk(message)
 			}
 		},
-		ReceiveBudget: n.receiveBudget,
+		ReceiveLimit: n.receiveLimit,
 		OnDisconnect: func() {
 			n.fills.AbandonFetches(p)
 			n.warmer.recipient.AbandonRequests(p.Link)

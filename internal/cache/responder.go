@@ -22,7 +22,7 @@ type responder struct {
 	// earlyRequests wait for the node's start, as do the reads whose answer found the lease expired.
 	earlyRequests           flow.DeadlineQueue[*frontend.Request]
 	readOutage, writeOutage outage
-	backlog                 replyBacklog
+	pendingQueue            replyQueue
 	// reply is the encoding source. As a field, it is not allocated per message.
 	reply wire.FetchReply
 }
@@ -95,7 +95,7 @@ func (r *responder) sendFetchReply(w *fill.Waiter, outcome *wire.FetchReply, o *
 	reply := &r.reply
 	*reply = *outcome
 	reply.ID = w.FetchID
-	if o != nil && !r.backlog.reserveBytes(r.env.Now(), w.Conn, len(o.Value), 2*r.options.Memory.PeerBytes) {
+	if o != nil && !r.pendingQueue.reserveBytes(r.env.Now(), w.Conn, len(o.Value), 2*r.options.Memory.PeerBytes) {
 		reply.Status = wire.FetchBusy
 	} else if o != nil {
 		reply.Kind, reply.Version, reply.Value, reply.IsFromOrigin = o.Kind, o.Version, o.Value, o.Source == frontend.SourceOrigin

@@ -35,7 +35,7 @@ type warmer struct {
 	recipient *transfer.Recipient
 	scan      *scanclient.Client
 	// Chunks have their own limit, so that they cannot displace the replies to fetches.
-	chunkBacklog replyBacklog
+	chunkQueue replyQueue
 
 	// warming is read outside the turns. It is nil while no partition is warming.
 	warming       atomic.Pointer[frontend.PartitionSet]
@@ -43,7 +43,7 @@ type warmer struct {
 }
 
 // connect creates the donor, the recipient and the scan's client.
-func (w *warmer) connect(receiveBudget *rpc.ReceiveBudget) {
+func (w *warmer) connect(receiveLimit *rpc.ReceiveLimit) {
 	o, s := &w.options, w.partitions
 	w.pacing = transfer.NewPacing(w.env, transfer.PacingOptions{
 		MaxSendRate: o.TransferRate, CountRequests: w.countRequests, Peers: w.membership.listPeerLinks,
@@ -54,7 +54,7 @@ func (w *warmer) connect(receiveBudget *rpc.ReceiveBudget) {
 		CanSendChunk: w.canSendChunk, MaxUnsentBytes: o.Memory.PeerBytes / 2, SentBytes: w.metrics.transferSentBytes,
 	})
 	w.recipient = transfer.NewRecipient(w.env, o.PartitionCount, transfer.RecipientOptions{
-		Host: w, Store: s.store, Filters: s.filters, Workers: s.pool, Pacing: w.pacing, ReceiveBudget: receiveBudget,
+		Host: w, Store: s.store, Filters: s.filters, Workers: s.pool, Pacing: w.pacing, ReceiveLimit: receiveLimit,
 		MaxBytes: o.Memory.PeerBytes, ReceivedBytes: w.metrics.transferReceivedBytes, Logger: o.Logger,
 	})
 	w.scan = scanclient.New(w.env, scanclient.Options{
@@ -63,7 +63,7 @@ func (w *warmer) connect(receiveBudget *rpc.ReceiveBudget) {
 }
 
 func (w *warmer) canSendChunk(conn rpc.Conn) bool {
-	return w.chunkBacklog.reserveBytes(w.env.Now(), conn, transfer.MaxChunkBytes, w.options.Memory.PeerBytes)
+	return w.chunkQueue.reserveBytes(w.env.Now(), conn, transfer.MaxChunkBytes, w.options.Memory.PeerBytes)
 }
 
 func (w *warmer) countRequests() (clientCount, peerCount float64) {

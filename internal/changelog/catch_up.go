@@ -14,8 +14,8 @@ import (
 
 // journal/decisions/log-catch-up.md has the measurements behind these values.
 const (
-	// backlogAge is the age of a reader's next entry from which it is paced, until it has caught up.
-	backlogAge = 500 * time.Millisecond
+	// queueAge is the age of a reader's next entry from which it is paced, until it has caught up.
+	queueAge = 500 * time.Millisecond
 	// However long the queue delay, paced readers gain on the writes by gainUnitRate bytes
 	// per second plus gainUnitFraction of their share of the writes, times their gain weight.
 	gainUnitRate     = 4 << 20
@@ -119,7 +119,7 @@ func (c *catchUp) adjustRate(rate *catchUpRate, share float64, queueDelay time.D
 func (r *raftDriver) readForFollower(low, high, maxSize uint64) []*raftpb.Entry {
 	c := r.catchUp
 	if c.isQuorumCurrent && r.isServingLeader() {
-		c.isFollowerBehind = c.isFollowerBehind || r.storage.GetEntryAge(low) > backlogAge
+		c.isFollowerBehind = c.isFollowerBehind || r.storage.GetEntryAge(low) > queueAge
 	} else {
 		c.isFollowerBehind = false
 	}

@@ -43,8 +43,8 @@ func (c *testCluster) isCurrent(index keyspace.Index) bool {
 	return index+20*recordsPerTick >= c.origin.written
 }
 
-// startClusterWithBacklog returns under load, with replica 2 isolated and 57 MB behind.
-func startClusterWithBacklog(t *testing.T) (c *testCluster, stopLoad func()) {
+// startClusterWithQueue returns under load, with replica 2 isolated and 57 MB behind.
+func startClusterWithQueue(t *testing.T) (c *testCluster, stopLoad func()) {
 	c = startCluster(t, func(options *Options) {
 		// A disk that can crash copies a whole segment at each sync.
 		disk := vfs.NewMem()
@@ -60,7 +60,7 @@ func startClusterWithBacklog(t *testing.T) (c *testCluster, stopLoad func()) {
 
 func TestCatchUpKeepsTheLeadersQueueShort(t *testing.T) {
 	testsize.SkipIfShort(t)
-	c, _ := startClusterWithBacklog(t)
+	c, _ := startClusterWithQueue(t)
 	var consumers []*testConsumer
 	for range 4 {
 		consumers = append(consumers, c.startConsumer(0))
@@ -99,7 +99,7 @@ func (c *testCluster) addDelay(delay time.Duration) {
 
 // startSlowCatchUp returns once replica 2 is catching up at the least rate.
 func startSlowCatchUp(t *testing.T) *testCluster {
-	c, _ := startClusterWithBacklog(t)
+	c, _ := startClusterWithQueue(t)
 	c.setIsolated(2, false)
 	c.waitUntil("the follower is paced", 2*time.Second, func() bool { return c.servers[0].catchUp.isFollowerBehind })
 	c.addDelay(2 * catchUpTargetDelay)
@@ -147,7 +147,7 @@ func TestFollowerThatTheQuorumNeedsIsNotPaced(t *testing.T) {
 }
 
 func TestIdleLogDoesNotPace(t *testing.T) {
-	c, stopLoad := startClusterWithBacklog(t)
+	c, stopLoad := startClusterWithQueue(t)
 	stopLoad()
 	c.Run(time.Second)
 	consumer := c.startConsumer(0)
@@ -156,7 +156,7 @@ func TestIdleLogDoesNotPace(t *testing.T) {
 }
 
 func TestStalledLogIsNotIdle(t *testing.T) {
-	c, _ := startClusterWithBacklog(t)
+	c, _ := startClusterWithQueue(t)
 	c.killReplica(1)
 	c.Run(time.Second)
 	consumer := c.startConsumer(0)
@@ -166,7 +166,7 @@ func TestStalledLogIsNotIdle(t *testing.T) {
 	}
 }
 
-func TestLeadershipReturnsOnlyToAReplicaWithoutABacklogInTransit(t *testing.T) {
+func TestLeadershipReturnsOnlyToAReplicaWithoutAQueueInTransit(t *testing.T) {
 	c := startCluster(t, nil)
 	c.origin.startLoad(10)
 	c.killReplica(0)

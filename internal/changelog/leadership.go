@@ -108,7 +108,7 @@ func (r *raftDriver) isReplicatingTo(id storage.MemberID) bool {
 	return progress.State == tracker.StateReplicate && progress.Next > r.storage.Applied.Index
 }
 
-// isAcknowledgingPromptly reports whether p has no backlog in transit. Writes
+// isAcknowledgingPromptly reports whether p has no queue in transit. Writes
 // stop during a handover until it has acknowledged every entry.
 func (r *raftDriver) isAcknowledgingPromptly(p *peer) bool {
 	next := r.getProgress(r.storage.Applied.GetMember(p.rank).ID).Match + 1

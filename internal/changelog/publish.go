@@ -11,9 +11,9 @@ import (
 const (
 	// maxEntryBytes bounds the records of one entry, unless it has only one.
 	maxEntryBytes = 64 << 10
-	// maxBacklogBytes bounds the entries that are not yet committed, and those
+	// maxQueueBytes bounds the entries that are not yet committed, and those
 	// that are not yet durable. Past it, publishes are rejected.
-	maxBacklogBytes = 64 << 20
+	maxQueueBytes = 64 << 20
 )
 
 // handlePublish screens out gaps and duplicates, so that the origin's resends
@@ -24,7 +24,7 @@ func (r *Replica) handlePublish(c *client, publish *wire.Publish) error {
 	}
 	r.recordOriginContact(c)
 	isAcceptable := r.isServingLeader() && publish.First.LogID == r.storage.LogID && publish.Epoch == r.storage.Applied.Origin.Epoch &&
-		publish.First.Index <= r.leadership.proposedHead+1 && max(r.storage.UnappliedBytes, r.storage.Writer.GetPendingBytes()) < maxBacklogBytes
+		publish.First.Index <= r.leadership.proposedHead+1 && max(r.storage.UnappliedBytes, r.storage.Writer.GetPendingBytes()) < maxQueueBytes
 	if publish.Count == 0 || !isAcceptable {
 		r.sendPublishState(c, publish.Count > 0)
 		return nil

@@ -91,7 +91,7 @@ func NewReplica(env rpc.Env, options Options) (*Replica, error) {
 			r.peers = append(r.peers, r.newPeer(rank))
 		}
 	}
-	rpc.Repeat(env, flow.SampleInterval, func() { r.sampleCatchUp(r.delivery.getBacklogShare()) })
+	rpc.Repeat(env, flow.SampleInterval, func() { r.sampleCatchUp(r.delivery.getQueueShare()) })
 	rpc.Repeat(env, tickInterval, r.handleTick)
 	rpc.Repeat(env, maintenanceInterval, r.performMaintenance)
 	rpc.Repeat(env, trimInterval, r.trimLog)

@@ -60,7 +60,7 @@ type subscription struct {
 	slots   storage.SlotSet
 	// share is the fraction of the partitions that is subscribed.
 	share float64
-	// isBehind is set from a backlog at the start, or after congestion, until the head is reached.
+	// isBehind is set from a queue at the start, or after congestion, until the head is reached.
 	isBehind bool
 	// through is the last record that was scanned, and sentThrough the last Records.Through.
 	through, sentThrough keyspace.Index
@@ -87,8 +87,8 @@ type delivery struct {
 	buffer []byte
 }
 
-// getBacklogShare returns the multiple of the written bytes that the paced subscriptions need.
-func (d *delivery) getBacklogShare() (share float64) {
+// getQueueShare returns the multiple of the written bytes that the paced subscriptions need.
+func (d *delivery) getQueueShare() (share float64) {
 	for _, s := range d.subscriptions {
 		if s.isBehind && s.congestionDelay == 0 {
 			share += s.share
@@ -158,7 +158,7 @@ func (d *delivery) validateSubscription(s *subscription) bool {
 		}
 	}
 	s.share = min(float64(len(s.request.Partitions))/float64(d.storage.PartitionCount), 1)
-	s.request, s.isBehind = nil, d.hasBacklog(s)
+	s.request, s.isBehind = nil, d.hasQueue(s)
 	return true
 }
 
@@ -176,7 +176,7 @@ func (d *delivery) deliverRecords(s *subscription, isProgressDue bool) {
 		return
 	}
 	if s.congestionDelay > 0 {
-		s.congestionDelay, s.isBehind = 0, s.isBehind || d.hasBacklog(s)
+		s.congestionDelay, s.isBehind = 0, s.isBehind || d.hasQueue(s)
 	}
 	// A queue that is not empty has its timer.
 	if s.isBehind && (len(d.queue) > 0 || d.catchUp.mustWait(&d.catchUp.subscriptions)) {
@@ -248,9 +248,9 @@ func appendSubscribedRecords(destination []byte, entry *storage.CachedEntry, s *
 	return entry.AppendRecords(destination, &s.slots, skippedCount)
 }
 
-// hasBacklog reports whether the next entry of s is older than backlogAge.
-func (d *delivery) hasBacklog(s *subscription) bool {
-	return s.through < d.storage.Applied.Head && d.storage.GetEntryAge(d.storage.FindEntry(s.through)) > backlogAge
+// hasQueue reports whether the next entry of s is older than queueAge.
+func (d *delivery) hasQueue(s *subscription) bool {
+	return s.through < d.storage.Applied.Head && d.storage.GetEntryAge(d.storage.FindEntry(s.through)) > queueAge
 }
 
 // deliverToQueue sends one frame to each waiting subscription, as far as their rate allows.

@@ -41,8 +41,8 @@ type Options struct {
 	ListenHost       string `env:"LODESTAR_LISTEN_HOST" placeholder:"HOST" help:"Address to listen on. The default is every interface or, if the process's host is a loopback address, that address."`
 	logging.Options  `embed:""`
 
-	// ClientBudget, if not nil, sets the limit on the TLS handshakes of clients.
-	ClientBudget *frontend.BufferBudget `kong:"-"`
+	// ClientBufferLimit, if not nil, sets the limit on the TLS handshakes of clients.
+	ClientBufferLimit *frontend.BufferLimit `kong:"-"`
 }
 
 // Process is the plumbing of one running role.

@@ -103,14 +103,14 @@ func (p *Process) listenForClients(portName, address string, options transport.O
 		return nil, fmt.Errorf("%s port: %w", portName, err)
 	}
 	if p.Fleet.Clients.TLS {
-		options.GetTLSConfig, options.Handshaker, options.HasBufferBudget = p.credentials.GetClientTLSConfig, p.clientHandshaker, p.options.ClientBudget != nil
+		options.GetTLSConfig, options.Handshaker, options.HasBufferLimit = p.credentials.GetClientTLSConfig, p.clientHandshaker, p.options.ClientBufferLimit != nil
 	}
 	return p.newListener(portName, tcp, options), nil
 }
 
 func (p *Process) newListener(portName string, tcp *net.TCPListener, options transport.Options) net.Listener {
 	options.HandshakeTimeout, options.MaxHandshakeCount = handshakeTimeout, maxHandshakeCount
-	if budget := p.options.ClientBudget; budget != nil {
+	if budget := p.options.ClientBufferLimit; budget != nil {
 		options.MaxHandshakeCount = min(maxHandshakeCount, int(budget.GetLimitBytes()/budgetBytesPerHandshake))
 	}
 	options.OnDrop = func(reason string, peer net.Addr, cause error) { p.reportDrop(portName, reason, peer, cause) }

@@ -40,8 +40,8 @@ func (p *bytePacer) setRate(rate float64) {
 	p.rate = min(max(rate, p.limits.MinRate), p.limits.MaxRate)
 }
 
-// IsPaidFor reports whether all charged bytes have been paid for at now.
-func (p *bytePacer) IsPaidFor(now clock.Instant) bool { return now >= p.busyUntil }
+// HasTokens reports whether all charged bytes have been paid for at now.
+func (p *bytePacer) HasTokens(now clock.Instant) bool { return now >= p.busyUntil }
 
 // GetRate returns the rate.
 func (p *bytePacer) GetRate() float64 { return p.rate }

@@ -64,7 +64,7 @@ type Shedder struct {
 
 	load           Load
 	periodEndsAt   clock.Instant
-	home, failover lane
+	home, failover trafficClass
 }
 
 // input is the requests of one socket read.
@@ -85,7 +85,7 @@ func (s *Shedder) ShouldShed(now clock.Instant, queueDelay time.Duration) bool {
 	defer s.mutex.Unlock()
 	s.recordDelay(now, queueDelay)
 	isOverdue := s.isOverdue(queueDelay)
-	s.home.recordVerdict(nominalRequestBytes, isOverdue)
+	s.home.recordDecision(nominalRequestBytes, isOverdue)
 	return isOverdue
 }
 
@@ -99,7 +99,7 @@ func (s *Shedder) ShouldShedThrottledInput(now clock.Instant, queueDelay time.Du
 	return s.shouldShedInput(now, input{queueDelay: queueDelay, size: size, class: sendersThrottled})
 }
 
-// ShouldShedFailoverInput is ShouldShedInput for a client of another region, whose backlog never starts an overload.
+// ShouldShedFailoverInput is ShouldShedInput for a client of another region, whose queue never starts an overload.
 func (s *Shedder) ShouldShedFailoverInput(now clock.Instant, queueDelay time.Duration, size int) bool {
 	return s.shouldShedInput(now, input{queueDelay: min(queueDelay, MaxQueueDelay), size: size, isFailover: true})
 }

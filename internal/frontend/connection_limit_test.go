@@ -32,7 +32,7 @@ import (
 const (
 	authCommand = "AUTH secret\r\n"
 	limitReply  = "-ERR max number of clients reached"
-	// plannedTLSBytes has the ratio to the buffer budget that it has on a default node.
+	// plannedTLSBytes has the ratio to the buffer limit that it has on a default node.
 	plannedTLSBytes = 10 << 20
 	// maxTLSBufferBytes is the size that the input buffer of crypto/tls reaches with a client in Go.
 	maxTLSBufferBytes = 32 << 10
@@ -41,7 +41,7 @@ const (
 // keyServer has the client ports of the smallest node, with TLS and credentials. Only the test advances its connection table's clock.
 type keyServer struct {
 	t                        *testing.T
-	budget                   *frontend.BufferBudget
+	bufferLimit              *frontend.BufferLimit
 	clientConfig             *tls.Config
 	respAddress, httpAddress string
 	now                      atomic.Int64
@@ -56,17 +56,17 @@ func requireNoError(t *testing.T, err error) {
 
 func startKeyServer(t *testing.T, maxPortCount int) *keyServer {
 	serverConfig, clientConfig := frontendtest.NewTLSConfigs()
-	s := &keyServer{t: t, budget: frontend.NewBufferBudget(4 << 20), clientConfig: clientConfig}
+	s := &keyServer{t: t, bufferLimit: frontend.NewBufferLimit(4 << 20), clientConfig: clientConfig}
 	listen := func(address *string) net.Listener {
 		tcp, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 		requireNoError(t, err)
 		*address = tcp.Addr().String()
 		return transport.NewListener(tcp, transport.Options{
 			MaxConnectionCount: math.MaxInt, OnDrop: func(string, net.Addr, error) {}, GetTLSConfig: func() *tls.Config { return serverConfig },
-			Handshaker: transport.NewHandshaker(), HandshakeTimeout: time.Minute, MaxHandshakeCount: 64, HasBufferBudget: true,
+			Handshaker: transport.NewHandshaker(), HandshakeTimeout: time.Minute, MaxHandshakeCount: 64, HasBufferLimit: true,
 		})
 	}
-	node, logger, table := frontendtest.NewNode(wire.Member{}), slog.New(slog.DiscardHandler), quota.NewConnectionTable(s.budget, maxPortCount)
+	node, logger, table := frontendtest.NewNode(wire.Member{}), slog.New(slog.DiscardHandler), quota.NewConnectionTable(s.bufferLimit, maxPortCount)
 	table.TLSBytes = plannedTLSBytes
 	table.ReadClock = func() clock.Instant { return clock.Instant(s.now.Load()) }
 	s.now.Store(int64(clock.Now()))
@@ -74,11 +74,11 @@ func startKeyServer(t *testing.T, maxPortCount int) *keyServer {
 	httpServer, mux := &http.Server{ReadTimeout: time.Minute}, http.NewServeMux()
 	mux.HandleFunc("/readyz", func(http.ResponseWriter, *http.Request) {})
 	httpListener := httpapi.Attach(httpServer, mux, listen(&s.httpAddress), httpapi.Options{
-		Node: node, Budget: s.budget, Authenticator: authenticator, Shedder: new(flow.Shedder), Connections: table,
+		Node: node, BufferLimit: s.bufferLimit, Authenticator: authenticator, Shedder: new(flow.Shedder), Connections: table,
 	})
 	respListener, respServer := listen(&s.respAddress), resp.NewServer(resp.Options{
-		Node: node, Budget: s.budget, Logger: logger, Authenticator: authenticator, AuthenticationTimeout: time.Hour,
-		Connections: table, AdoptNative: native.NewServer(node, s.budget, logger).Adopt,
+		Node: node, BufferLimit: s.bufferLimit, Logger: logger, Authenticator: authenticator, AuthenticationTimeout: time.Hour,
+		Connections: table, AdoptNative: native.NewServer(node, s.bufferLimit, logger).Adopt,
 	})
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = httpServer.Serve(httpListener) })
@@ -196,7 +196,7 @@ func TestFullPoolCanWriteOnEachConnection(t *testing.T) {
 		}
 	}
 	const largestConnectionBytes = 80 << 10
-	if availableBytes := s.budget.GetAvailableConnectionBytes(); evictedCount == 0 || availableBytes > 2*largestConnectionBytes {
+	if availableBytes := s.bufferLimit.GetAvailableConnectionBytes(); evictedCount == 0 || availableBytes > 2*largestConnectionBytes {
 		t.Errorf("%d evictions left %d bytes for connections, expected only as many as the new ones need", evictedCount, availableBytes)
 	}
 	expectNativeWrite(100)
@@ -211,9 +211,9 @@ func TestFullPoolLeavesRoomForTheLargestValue(t *testing.T) {
 	}
 	httpClient, value := s.connect(s.httpAddress), strings.Repeat("v", 1<<20)
 	httpClient.getStatus("/v1/keys/absent")
-	idleBytes := s.budget.GetUsedBytes()
+	idleBytes := s.bufferLimit.GetUsedBytes()
 	waitUntilIdle := func() {
-		waitUntil(t, "the request's memory is released", func() bool { return s.budget.GetUsedBytes() <= idleBytes })
+		waitUntil(t, "the request's memory is released", func() bool { return s.bufferLimit.GetUsedBytes() <= idleBytes })
 	}
 	pool[0].expectOK("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$1048576\r\n" + value + "\r\n")
 	waitUntilIdle()
@@ -232,12 +232,12 @@ func TestTLSMemoryIsChargedAndReleased(t *testing.T) {
 	testsize.SkipIfShort(t)
 	s := startKeyServer(t, math.MaxInt)
 	s.connect(s.respAddress).expectOK(authCommand) // The loops have reserved their buffers after this.
-	idleAvailableBytes, idleUsedBytes := s.budget.GetAvailableConnectionBytes(), s.budget.GetUsedBytes()
+	idleAvailableBytes, idleUsedBytes := s.bufferLimit.GetAvailableConnectionBytes(), s.bufferLimit.GetUsedBytes()
 	value := strings.Repeat("v", 200_000)
 	var pool []*testClient
-	for s.budget.GetAvailableConnectionBytes() >= 64<<10 {
+	for s.bufferLimit.GetAvailableConnectionBytes() >= 64<<10 {
 		address, write := s.httpAddress, "PUT /v1/keys/k HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer secret\r\nContent-Length: 200000\r\n\r\n"+value
-		plaintextBytes, previousBytes := int64(24<<10), s.budget.GetAvailableConnectionBytes()
+		plaintextBytes, previousBytes := int64(24<<10), s.bufferLimit.GetAvailableConnectionBytes()
 		if len(pool)%4 > 0 {
 			address, write, plaintextBytes = s.respAddress, "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$200000\r\n"+value+"\r\n", 2<<10
 		}
@@ -248,20 +248,20 @@ func TestTLSMemoryIsChargedAndReleased(t *testing.T) {
 		if reply := client.sendCommand(write); !strings.HasSuffix(reply, "OK\r\n") {
 			t.Fatalf("reply to the write = %q, expected OK", reply)
 		}
-		chargedBytes := previousBytes - s.budget.GetAvailableConnectionBytes() - plaintextBytes
-		if reservedBytes := chargedBytes + chargedBytes*plannedTLSBytes/s.budget.GetMaxConnectionBytes(); reservedBytes < maxTLSBufferBytes {
+		chargedBytes := previousBytes - s.bufferLimit.GetAvailableConnectionBytes() - plaintextBytes
+		if reservedBytes := chargedBytes + chargedBytes*plannedTLSBytes/s.bufferLimit.GetMaxConnectionBytes(); reservedBytes < maxTLSBufferBytes {
 			t.Fatalf("connection %d has %d bytes reserved for TLS, expected at least %d", len(pool), reservedBytes, maxTLSBufferBytes)
 		}
 	}
-	if pool = append(pool, s.fillRESPPort()...); s.budget.GetAvailableConnectionBytes() < 0 {
-		t.Errorf("%d connections exceed their part of the budget by %d bytes", len(pool), -s.budget.GetAvailableConnectionBytes())
+	if pool = append(pool, s.fillRESPPort()...); s.bufferLimit.GetAvailableConnectionBytes() < 0 {
+		t.Errorf("%d connections exceed their part of the budget by %d bytes", len(pool), -s.bufferLimit.GetAvailableConnectionBytes())
 	}
 	s.expectStatus("/v1/keys/absent", http.StatusServiceUnavailable)
 	for _, client := range pool {
 		_ = client.Close()
 	}
 	waitUntil(t, "the memory is released", func() bool {
-		return s.budget.GetAvailableConnectionBytes() == idleAvailableBytes && s.budget.GetUsedBytes() == idleUsedBytes
+		return s.bufferLimit.GetAvailableConnectionBytes() == idleAvailableBytes && s.bufferLimit.GetUsedBytes() == idleUsedBytes
 	})
 	s.expectNewClientsAreServed()
 }
@@ -326,7 +326,7 @@ func TestUnauthenticatedConnectionsAreEvictedFirst(t *testing.T) {
 
 func TestMemoryOfRequestsKeepsNoClientOut(t *testing.T) {
 	s := startKeyServer(t, math.MaxInt)
-	s.budget.Reserve(int(s.budget.GetAvailableBytes()))
+	s.bufferLimit.Reserve(int(s.bufferLimit.GetAvailableBytes()))
 	s.expectNewClientsAreServed()
 }
 

@@ -115,8 +115,8 @@ type Request struct {
 	ReceivedAt clock.Instant
 	// ReadyAt, unless 0, is when the request stopped waiting for earlier ones or for memory. Its queue delay starts then.
 	ReadyAt clock.Instant
-	// BacklogStartedAt, which a server must set for each write, is since when the request may have waited behind its connection's earlier input (see Backlog). It may have been buffered before that.
-	BacklogStartedAt clock.Instant
+	// QueueStartedAt, which a server must set for each write, is since when the request may have waited behind its connection's earlier input (see InputQueue). It may have been buffered before that.
+	QueueStartedAt clock.Instant
 	// Deadline, unless 0, is when the caller stops waiting. It can only shorten the request timeout.
 	Deadline clock.Instant
 	// IsFailover marks a request from another region, which gets only spare capacity (I9).

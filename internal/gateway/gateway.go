@@ -96,7 +96,7 @@ func New(env rpc.Env, options Options) *Gateway {
 	g := &Gateway{env: env, options: options, outcomes: newOutcomes(&options), steps: env.GetStepDetector()}
 	g.history = &history{shardCount: keyspace.ShardCount(len(options.Shards))}
 	g.history.copies.limitBytes = options.Memory.CopyBytes
-	waiters := &waiterCounts{limit: int(options.Memory.getBacklogBytes() / pendingBytes), shardCount: len(options.Shards)}
+	waiters := &waiterCounts{limit: int(options.Memory.getQueueBytes() / pendingBytes), shardCount: len(options.Shards)}
 	for index, dispatcher := range options.Dispatchers {
 		g.readers = append(g.readers, &reader{
 			dispatcher: dispatcher, history: g.history, outcomes: g.outcomes.forDispatcher(index), steps: g.steps,

@@ -49,6 +49,6 @@ func PlanMemory(limitBytes int64, processorCount int) MemoryPlan {
 	}
 }
 
-// getBacklogBytes returns the size of the pending requests among which the shards have reserves. The
+// getQueueBytes returns the size of the pending requests among which the shards have reserves. The
 // rest of ClientBytes is for the replies to other shards' keys, which wait behind them in pages and pipelines.
-func (p MemoryPlan) getBacklogBytes() int64 { return p.ClientBytes / 2 }
+func (p MemoryPlan) getQueueBytes() int64 { return p.ClientBytes / 2 }

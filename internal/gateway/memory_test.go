@@ -28,12 +28,12 @@ func TestMemoryPlanLeavesRoomForTheRuntime(t *testing.T) {
 func TestDefaultMemoryHolds20000TLSConnections(t *testing.T) {
 	const expectedCount, respConnectionBytes = 20_000, 2 << 10
 	plan := PlanMemory(1<<30, 1)
-	budget := frontend.NewBufferBudget(plan.ClientBytes)
-	table := quota.NewConnectionTable(budget, math.MaxInt)
+	bufferLimit := frontend.NewBufferLimit(plan.ClientBytes)
+	table := quota.NewConnectionTable(bufferLimit, math.MaxInt)
 	table.TLSBytes = plan.TLSBytes
 	connectionBytes := respConnectionBytes + table.ComputeTLSCharge(transport.GetTLSBytes(new(transport.TLSConn)))
 	var symptom error
-	if count := int(budget.GetMaxConnectionBytes()) / connectionBytes; count < expectedCount {
+	if count := int(bufferLimit.GetMaxConnectionBytes()) / connectionBytes; count < expectedCount {
 		symptom = fmt.Errorf("connection count = %d, expected at least %d", count, expectedCount)
 	}
 	knownissue.ExpectFailure(t, symptom)

@@ -25,14 +25,14 @@ const (
 
 // The reasons of refusals, and of writes with an unknown result.
 const (
-	reasonStarting     = "the gateway has not yet read the log's head"
-	reasonStopped      = "the gateway is shutting down"
-	reasonOverloaded   = "too many requests are pending on the gateway"
-	reasonShardBacklog = "too many requests for the key's shard are pending on the gateway"
-	reasonTimeout      = "no fresh value was available within the request timeout"
-	reasonBelowFloor   = "the node's answer could be older than one that the gateway has returned"
-	reasonPredecessor  = "an earlier write of this connection is pending on another route to the origin"
-	reasonLogReplaced  = "the log was replaced"
+	reasonStarting    = "the gateway has not yet read the log's head"
+	reasonStopped     = "the gateway is shutting down"
+	reasonOverloaded  = "too many requests are pending on the gateway"
+	reasonShardQueue  = "too many requests for the key's shard are pending on the gateway"
+	reasonTimeout     = "no fresh value was available within the request timeout"
+	reasonBelowFloor  = "the node's answer could be older than one that the gateway has returned"
+	reasonPredecessor = "an earlier write of this connection is pending on another route to the origin"
+	reasonLogReplaced = "the log was replaced"
 )
 
 // readCounts has cache lines of its own, because a dispatcher changes it for each key.

@@ -97,9 +97,9 @@ func listenOnLoopback(t *testing.T) net.Listener {
 
 // serveNode returns the address of a RESP and native server of node.
 func serveNode(t *testing.T, node frontend.Node) string {
-	listener, budget, logger := listenOnLoopback(t), frontend.NewBufferBudget(64<<20), slog.New(slog.DiscardHandler)
+	listener, bufferLimit, logger := listenOnLoopback(t), frontend.NewBufferLimit(64<<20), slog.New(slog.DiscardHandler)
 	server := resp.NewServer(resp.Options{
-		Node: node, Budget: budget, Logger: logger, Registerer: prometheus.NewRegistry(), AdoptNative: native.NewServer(node, budget, logger).Adopt,
+		Node: node, BufferLimit: bufferLimit, Logger: logger, Registerer: prometheus.NewRegistry(), AdoptNative: native.NewServer(node, bufferLimit, logger).Adopt,
 	})
 	var running sync.WaitGroup
 	running.Go(func() { _ = server.Serve(t.Context(), listener) })

@@ -67,7 +67,7 @@ func (r *reader) startRead(now clock.Instant, id keyID, request *frontend.Reques
 		return
 	}
 	if r.waiters.exceedsReserve(id.shardIndex) {
-		r.outcomes.refuse(request, frontend.RefusalOverloaded, reasonShardBacklog)
+		r.outcomes.refuse(request, frontend.RefusalOverloaded, reasonShardQueue)
 		return
 	}
 	joined := r.joinable[id.hash%fillSlotCount]

@@ -78,8 +78,8 @@ func (w *writer) canReachOrigin() bool {
 // isFull reports whether the shard has used its part of the gateway's limits.
 func (w *writer) isFull() bool {
 	memory, shardCount := &w.options.Memory, len(w.options.Shards)
-	hasBacklog := shardCount > 1 && int64(w.origin.GetPendingBytes()) > memory.getBacklogBytes()/int64(2*shardCount)
-	return hasBacklog || w.origin.GetPendingCount() >= memory.MaxPendingCount/shardCount || w.origin.GetUnsentBytes() > memory.WriteBytes/shardCount
+	hasQueue := shardCount > 1 && int64(w.origin.GetPendingBytes()) > memory.getQueueBytes()/int64(2*shardCount)
+	return hasQueue || w.origin.GetPendingCount() >= memory.MaxPendingCount/shardCount || w.origin.GetUnsentBytes() > memory.WriteBytes/shardCount
 }
 
 func (w *writer) startWrite(request *frontend.Request) {

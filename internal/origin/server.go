@@ -98,17 +98,17 @@ type Server struct {
 	metrics  *metrics
 	failure  error
 
-	publisher   *publisher
-	writer      writePath
-	reader      *reader
-	shares      *shareTable
-	scanner     *scanner.Scanner
-	borrower    borrower
-	budget      budgetState
-	exchange    *budgetExchange
-	startedAt   clock.Instant
-	drain       drain
-	writerConns connSet
+	publisher      *publisher
+	writer         writePath
+	reader         *reader
+	shares         *shareTable
+	scanner        *scanner.Scanner
+	permitConsumer permitConsumer
+	budget         budgetState
+	exchange       *budgetExchange
+	startedAt      clock.Instant
+	drain          drain
+	writerConns    connSet
 }
 
 // NewServer loads the outbox of backend, which blocks, and starts connecting to
@@ -139,8 +139,8 @@ func NewServer(env rpc.Env, backend OutboxStore, options Options) (*Server, erro
 		return nil, fmt.Errorf("load the origin's settings: %w", err)
 	}
 	s.reader = &reader{server: s}
-	s.borrower = borrower{server: s}
-	s.scanner = scanner.New(env, scanner.Options{Host: s, Source: options.ScanSource, Permits: &s.borrower, ScannedRows: s.metrics.scannedRows, Logger: options.Logger})
+	s.permitConsumer = permitConsumer{server: s}
+	s.scanner = scanner.New(env, scanner.Options{Host: s, Source: options.ScanSource, Permits: &s.permitConsumer, ScannedRows: s.metrics.scannedRows, Logger: options.Logger})
 	s.publisher = newPublisher(s, outbox, storedEpoch)
 	rpc.Repeat(env, tickInterval, s.handleTick)
 	return s, nil
@@ -206,7 +206,7 @@ func (s *Server) HandleMessage(conn rpc.Conn, message wire.Message) {
 	case *wire.ScanRequest:
 		s.scanner.HandleRequest(conn, message)
 	case *wire.PermitLoan:
-		s.borrower.handleLoan(conn, message)
+		s.permitConsumer.handleLoan(conn, message)
 	case *wire.BudgetState:
 		s.exchange.handleHolderState(conn, message)
 	case *wire.ShareQuery:
@@ -238,7 +238,7 @@ func (s *Server) handleTick() {
 	s.writer.handleTick()
 	s.reader.replyToWaitingReads()
 	s.shares.handleTick()
-	s.borrower.handleTick()
+	s.permitConsumer.handleTick()
 	s.exchange.handleTick()
 	s.advanceLowering()
 	s.metrics.committedIndex.Set(float64(s.publisher.committed))

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// From maxBatchOperations, a batch does not wait. maxBatchBytes bounds a batch, and the backlog of a socket.
+	// From maxBatchOperations, a batch does not wait. maxBatchBytes bounds a batch, and the queue of a socket.
 	maxBatchOperations = 512
 	maxBatchBytes      = 256 << 10
 	// staleReplyMargin covers the server's tick and its batching of replies.

@@ -17,9 +17,9 @@ const (
 // blockingStream is a connection with a goroutine of its own for input. It serves
 // the few connections to gateways and seeds, and those that are not TCP.
 type blockingStream struct {
-	// secured is backlog, or TLS over it.
-	secured net.Conn
-	backlog *backlogConn
+	// secured is pendingQueue, or TLS over it.
+	secured      net.Conn
+	pendingQueue *queueConn
 	// hasPostedInput is true from a read until its turn.
 	hasPostedInput atomic.Bool
 }
@@ -29,10 +29,10 @@ func (s *blockingStream) Write(data []byte) error {
 	return err
 }
 
-func (s *blockingStream) GetUnsentBytes() int { return int(s.backlog.unsentBytes.Load()) }
+func (s *blockingStream) GetUnsentBytes() int { return int(s.pendingQueue.unsentBytes.Load()) }
 
 func (s *blockingStream) isLagging() bool {
-	return s.backlog.isWriterStarting.Load() || rawsocket.HasInput(s.backlog.Conn) || s.hasPostedInput.Load()
+	return s.pendingQueue.isWriterStarting.Load() || rawsocket.HasInput(s.pendingQueue.Conn) || s.hasPostedInput.Load()
 }
 
 // readInput returns the error that ended the connection.

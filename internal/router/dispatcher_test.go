@@ -187,7 +187,7 @@ func TestFixedPoolOfCallersSharesMessagesAcrossDispatchers(t *testing.T) {
 	}
 }
 
-// enterRounds exceeds the message budget, with more pages pending than a fixed pool of callers would have afterwards.
+// enterRounds exceeds the message limit, with more pages pending than a fixed pool of callers would have afterwards.
 func (f *parallelFixture) enterRounds() {
 	for index := range 100 {
 		f.submitRead(0, fmt.Sprint("early", index))

@@ -64,7 +64,7 @@ type report struct {
 type sharedState struct {
 	roundInterval time.Duration
 	batchingMode  BatchingMode
-	// activeCount is the number of active dispatchers, and at least 1. They divide the bounds on a link's backlog.
+	// activeCount is the number of active dispatchers, and at least 1. They divide the bounds on a link's queue.
 	activeCount int
 }
 

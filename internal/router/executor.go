@@ -101,7 +101,7 @@ func (e *Executor) runTurn(maxTaskCount int, callback func(now clock.Instant)) (
 // Post has task run in a turn, in the order of the calls, and may return before that.
 //
 // Only the goroutine that finds the stack empty waits for the mutex, and it runs
-// all that others have added meanwhile. If each took the mutex, a backlog would
+// all that others have added meanwhile. If each took the mutex, a queue would
 // pass it on one goroutine wake-up at a time, more slowly than they arrive.
 func (e *Executor) Post(task *Task) {
 	if e.tasks.push(task) && !e.isPolled.Load() {

@@ -158,7 +158,7 @@ func (d *Dispatcher) addAttempt(operation *Operation, c *channel) attemptRef {
 	return attemptRef{c, id}
 }
 
-// takeResend charges the budget for another attempt of an operation that has been sent.
+// takeResend charges the retry limit for another attempt of an operation that has been sent.
 func (d *Dispatcher) takeResend(operation *Operation) bool {
 	if operation.routeCount >= maxRouteCount || !d.router.limits.takeResend(d.now, d.locateShard(operation).index) {
 		return false
@@ -180,7 +180,7 @@ func (c *channel) endAttempt(id uint64) (operation *Operation, isPrimary bool) {
 	return operation, isPrimary
 }
 
-// rerouteUnsent moves the operations that c has certainly not sent. They cost no budget.
+// rerouteUnsent moves the operations that c has certainly not sent. They count against no limit.
 func (d *Dispatcher) rerouteUnsent(c *channel) {
 	for endID := c.attempts.nextID; c.attempts.unsentID < endID; {
 		c.attempts.unsentID++
@@ -254,7 +254,7 @@ func (d *Dispatcher) getHedgeDelay(c *channel) time.Duration {
 }
 
 // handleSlowAttempts visits each attempt that reaches its hedge delay, once. It watches its
-// deadline, and hedges it to an owner with spare capacity while the budget lasts.
+// deadline, and hedges it to an owner with spare capacity within the retry limit.
 func (d *Dispatcher) handleSlowAttempts(c *channel) {
 	// An overloaded region is slow for every read, and a gateway hedges by itself.
 	canHedge := c.role == roleNode && (c.status.Load == flow.LoadNormal || c.isOutlier) && d.now >= c.hedgesResumeAt

@@ -66,7 +66,7 @@ type gatewayTable struct {
 	lacksSpareSince clock.Instant
 	// remoteDelay is this router's draw below maxRemoteDelay.
 	remoteDelay time.Duration
-	// isLarge is set once the router has exceeded its message budget since exceededAt
+	// isLarge is set once the router has exceeded its message limit since exceededAt
 	// for largeLoadDuration. It then uses every local gateway.
 	isLarge    bool
 	exceededAt clock.Instant
@@ -186,7 +186,7 @@ func (m *monitor) updateGateways() {
 	m.recordGatewayHealth()
 	m.selectChoices()
 	m.recordGatewayHealth()
-	if m.schedule.IsBudgetExceeded(m.now) {
+	if m.schedule.IsLimitExceeded(m.now) {
 		t.exceededAt = min(t.exceededAt, m.now)
 	} else {
 		t.exceededAt = forever

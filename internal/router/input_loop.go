@@ -14,7 +14,7 @@ const (
 	// turnInputBytes bounds the input of one turn, and minReadBytes is the least room for a read.
 	turnInputBytes = 64 << 10
 	minReadBytes   = 16 << 10
-	// maxTasksPerPoll keeps a backlog in the queue. Started at once, it would not fit the processor's cache, and each key would cost more.
+	// maxTasksPerPoll keeps waiting tasks in the queue. Started at once, it would not fit the processor's cache, and each key would cost more.
 	maxTasksPerPoll = 128
 )
 

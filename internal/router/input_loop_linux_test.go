@@ -35,7 +35,7 @@ type wideFixture struct {
 	now, pendingCount atomic.Int64
 	// Without hasRealClock, the router's clock is now, so the demand that it sees does not depend on the machine's speed.
 	hasRealClock bool
-	// addsDemand makes each outcome exceed the router's message budget.
+	// addsDemand makes each outcome exceed the router's message limit.
 	addsDemand atomic.Bool
 }
 
@@ -49,12 +49,12 @@ func startWideFixture(t *testing.T, hasRealClock bool) *wideFixture {
 	if err != nil {
 		t.Fatal(err)
 	}
-	node, budget, logger := frontendtest.NewNode(wire.Member{Region: "r0"}), frontend.NewBufferBudget(64<<20), slog.New(slog.DiscardHandler)
-	nativeServer := native.NewServer(node, budget, logger)
+	node, bufferLimit, logger := frontendtest.NewNode(wire.Member{Region: "r0"}), frontend.NewBufferLimit(64<<20), slog.New(slog.DiscardHandler)
+	nativeServer := native.NewServer(node, bufferLimit, logger)
 	adoptStream := func(ctx context.Context, stream multiplex.Stream, grant *auth.Grant, version int) multiplex.Handler {
 		return nativeServer.Adopt(ctx, undelayedStream{stream}, grant, version)
 	}
-	server := resp.NewServer(resp.Options{Node: node, Budget: budget, Logger: logger, Registerer: prometheus.NewRegistry(), AdoptNative: adoptStream})
+	server := resp.NewServer(resp.Options{Node: node, BufferLimit: bufferLimit, Logger: logger, Registerer: prometheus.NewRegistry(), AdoptNative: adoptStream})
 	ctx, cancel := context.WithCancel(t.Context())
 	t.Cleanup(cancel)
 	go func() { _ = server.Serve(ctx, listener) }()
@@ -91,7 +91,7 @@ func (r *checkedRead) HandleOutcome(outcome *Outcome) {
 		r.fixture.t.Errorf("outcome for %s = %+v, expected the key as its value", r.Key, outcome)
 	}
 	if r.fixture.addsDemand.Load() {
-		for m := r.fixture.Router.lockMonitor(outcome.ReceivedAt); !m.schedule.IsBudgetExceeded(m.now); {
+		for m := r.fixture.Router.lockMonitor(outcome.ReceivedAt); !m.schedule.IsLimitExceeded(m.now); {
 			m.schedule.ChargeMessages(m.now, 1)
 		}
 		r.fixture.Router.unlockMonitor()

@@ -43,7 +43,7 @@ type limits struct {
 type shardLimits struct {
 	pending pendingCounts
 	// resends covers all further attempts but hedges.
-	resends, hedges flow.RetryBudget
+	resends, hedges flow.RetryLimit
 	// uncreditedCount counts the operations of the current page.
 	uncreditedCount int
 }
@@ -51,7 +51,7 @@ type shardLimits struct {
 func (l *limits) initialize(config *Config) {
 	l.config = config
 	for index := range l.shards {
-		l.shards[index] = shardLimits{resends: flow.RetryBudget{Share: resendShare, Reserve: resendReserve}, hedges: flow.RetryBudget{Share: hedgeShare}}
+		l.shards[index] = shardLimits{resends: flow.RetryLimit{Share: resendShare, Reserve: resendReserve}, hedges: flow.RetryLimit{Share: hedgeShare}}
 	}
 }
 

@@ -48,7 +48,7 @@ func (m *monitor) updatePace() {
 	// Rounds then start at the demand from which they save the nodes messages.
 	pace.MessageSpacing = max(pace.MessageSpacing, requestedSpacing/time.Duration(max(busyLinkCount, m.countLocalNodes(), 1)))
 	m.schedule.Pace = pace
-	// A growing backlog looks like a fixed pool of callers, and must not end the rounds to many nodes.
+	// A growing queue looks like a fixed pool of callers, and must not end the rounds to many nodes.
 	switch {
 	case pace.RoundInterval == routing.ComputeNearPace(1).RoundInterval:
 		m.schedule.MaxPoolSize = 0
@@ -102,7 +102,7 @@ func (d *roundDetector) recordMessage(isRound bool) {
 // getPollInterval returns how long input and new operations may wait for a turn, which is 0 outside long rounds.
 func (m *monitor) getPollInterval() time.Duration {
 	if d := &m.rounds; m.now >= d.periodEndsAt {
-		isInRounds := d.roundMessageCount > 4*d.earlyMessageCount && m.schedule.IsBudgetExceeded(m.now)
+		isInRounds := d.roundMessageCount > 4*d.earlyMessageCount && m.schedule.IsLimitExceeded(m.now)
 		*d = roundDetector{periodEndsAt: m.now.Add(roundDetectionPeriod), isInRounds: isInRounds}
 	}
 	if interval := m.schedule.Pace.RoundInterval / pollsPerRound; m.rounds.isInRounds && interval >= minPollInterval && !m.isClosed {

@@ -1,5 +1,5 @@
 // Package router sends each key of one fleet to a node that can answer it. It batches
-// requests, detects failed nodes and regions, and fails over within budgets (I9).
+// requests, detects failed nodes and regions, and fails over within limits (I9).
 //
 // A Router has one monitor and any number of Dispatchers. The monitor owns the connections and
 // publishes an immutable topology. Each Dispatcher routes its own operations on that topology,

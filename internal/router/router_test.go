@@ -166,13 +166,13 @@ func TestSocketLagsOnlyByItsOwnDelay(t *testing.T) {
 	}
 	defer conn.Close()
 	defer peer.Close()
-	s, backlog := new(socket), newBacklogConn(conn)
-	s.stream = &blockingStream{backlog: backlog}
-	backlog.isWriterStarting.Store(true)
+	s, pendingQueue := new(socket), newQueueConn(conn)
+	s.stream = &blockingStream{pendingQueue: pendingQueue}
+	pendingQueue.isWriterStarting.Store(true)
 	if !s.IsLagging() {
 		t.Error("IsLagging = false before the writer has run, expected true")
 	}
-	_, _ = backlog.Write(make([]byte, 32<<20))
+	_, _ = pendingQueue.Write(make([]byte, 32<<20))
 	if _, err := peer.Read(make([]byte, 1)); err != nil || s.IsLagging() {
 		t.Errorf("IsLagging = true while a write blocks (%v), expected false", err)
 	}
@@ -202,7 +202,7 @@ func TestReadDoesNotAllocate(t *testing.T) {
 func TestOnlyALateFlushIsALag(t *testing.T) {
 	conn, _ := net.Pipe()
 	s := &socket{driver: &Driver{Router: newFixture(Config{}).Router}}
-	s.stream = &blockingStream{backlog: newBacklogConn(conn)}
+	s.stream = &blockingStream{pendingQueue: newQueueConn(conn)}
 	s.Write([]byte{1})
 	for _, expected := range []bool{false, true} {
 		if s.IsLagging() != expected {

@@ -11,10 +11,10 @@ import (
 // a failed owner. In a larger one, each would forward too few keys to fill a batch.
 const MaxSubstituteRegionSize = 32
 
-// MaxSubstituteBacklog is the number of unanswered requests from which a node of a
+// MaxSubstituteLag is the number of unanswered requests from which a node of a
 // larger fleet takes only its own keys. Otherwise the first node to return from an
 // outage would receive the load of hundreds.
-const MaxSubstituteBacklog = 128
+const MaxSubstituteLag = 128
 
 // routeTable selects a dispatcher's channel for a key of one shard.
 type routeTable struct {
@@ -107,7 +107,7 @@ func (t *routeTable) selectChannel(operation *Operation, level health, excluded 
 
 // canSubstitute reports whether c, which may be nil, can take a key that it does not own.
 func (t *routeTable) canSubstitute(c *channel) bool {
-	return c != nil && (len(t.localChannels[healthUnusable]) <= MaxSubstituteRegionSize || c.attempts.openCount*t.shared.activeCount < MaxSubstituteBacklog)
+	return c != nil && (len(t.localChannels[healthUnusable]) <= MaxSubstituteRegionSize || c.attempts.openCount*t.shared.activeCount < MaxSubstituteLag)
 }
 
 // avoidWarmingOwner selects a warm owner in another region while the local owner is

@@ -102,7 +102,7 @@ func (s *linkSender) SendOutput(isRound bool) {
 	m.startMessage(l)
 }
 
-// startMessage grants no batch while the socket has a backlog, which keeps that bounded.
+// startMessage grants no batch while the socket has a queue, which keeps that bounded.
 func (m *monitor) startMessage(l *link) {
 	q := &l.queue
 	if q.awaited != 0 && len(q.batches) > 0 {

@@ -110,8 +110,8 @@ func (s *socket) serve(ctx context.Context, region, hostPort string, connection 
 		}
 		return err
 	}
-	stream := &blockingStream{backlog: newBacklogConn(conn)}
-	if stream.secured, err = s.secure(ctx, stream.backlog, hostPort); err != nil {
+	stream := &blockingStream{pendingQueue: newQueueConn(conn)}
+	if stream.secured, err = s.secure(ctx, stream.pendingQueue, hostPort); err != nil {
 		return err
 	}
 	s.startOutput(stream)

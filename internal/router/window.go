@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// uncongestedWindowBytes is the least window of a link without a backlog. It lets a failover start at its full rate.
+	// uncongestedWindowBytes is the least window of a link without a queue. It lets a failover start at its full rate.
 	uncongestedWindowBytes = 16 << 20
 	congestionDuration     = time.Second
 )
@@ -27,9 +27,9 @@ type replyWindow struct {
 	// readCount and replyBytes decay with that time constant.
 	readCount, replyBytes float64
 	updatedAt             clock.Instant
-	// minRoundTrip excludes the backlog, which would otherwise enlarge the window.
+	// minRoundTrip excludes the queue, which would otherwise enlarge the window.
 	minRoundTrip time.Duration
-	// congestedUntil is in the future if the link has had a backlog within congestionDuration.
+	// congestedUntil is in the future if the link has had a queue within congestionDuration.
 	congestedUntil clock.Instant
 	// size is a number of attempts, or 0 before the first acknowledgement.
 	size int
@@ -56,18 +56,18 @@ func (w *replyWindow) acknowledgeBefore(endID uint64) {
 	}
 }
 
-// recordReply detects a backlog by a reply, because silence can also be that of a slow miss.
+// recordReply detects a queue by a reply, because silence can also be that of a slow miss.
 func (w *replyWindow) recordReply(now clock.Instant, id uint64, valueBytes int) {
 	w.acknowledgeBefore(id + 1)
 	w.replyBytes += float64(valueBytes)
-	if w.hasBacklog(now) {
+	if w.hasQueue(now) {
 		w.congestedUntil = now.Add(congestionDuration)
 	}
 }
 
 func (w *replyWindow) getTimeConstant() time.Duration { return w.minRoundTrip + routing.StallMargin }
 
-func (w *replyWindow) hasBacklog(now clock.Instant) bool {
+func (w *replyWindow) hasQueue(now clock.Instant) bool {
 	return len(w.unacknowledged) > 0 && now.Sub(w.unacknowledged[0].sentAt) > 2*w.getTimeConstant()
 }
 

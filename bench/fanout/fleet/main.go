@@ -52,10 +52,10 @@ func main() {
 		}
 		member := wire.Member{Name: fmt.Sprint("node-", index), Region: "r0", RESPAddr: listener.Addr().String()}
 		placementMap.Nodes = append(placementMap.Nodes, placement.Node{Member: member, IsAlive: true})
-		node, budget, logger := constantNode{frontendtest.NewNode(member)}, frontend.NewBufferBudget(32<<20), slog.Default()
+		node, bufferLimit, logger := constantNode{frontendtest.NewNode(member)}, frontend.NewBufferLimit(32<<20), slog.Default()
 		node.SetPlacement(placementMap)
 		server := resp.NewServer(resp.Options{
-			Node: node, Budget: budget, Logger: logger, Registerer: prometheus.NewRegistry(), AdoptNative: native.NewServer(node, budget, logger).Adopt,
+			Node: node, BufferLimit: bufferLimit, Logger: logger, Registerer: prometheus.NewRegistry(), AdoptNative: native.NewServer(node, bufferLimit, logger).Adopt,
 		})
 		go func() { log.Fatal(server.Serve(context.Background(), listener)) }()
 	}

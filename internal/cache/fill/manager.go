@@ -102,7 +102,7 @@ type Manager struct {
 	// awaitedPeers have had a fetch in flight since the last tick.
 	awaitedPeers []*Peer
 	// rounds bounds the rounds after a fill's first.
-	rounds   flow.RetryBudget
+	rounds   flow.RetryLimit
 	overload overload
 	// loadSink keeps the compiler from removing the loads of prefetchFills.
 	loadSink int
@@ -130,7 +130,7 @@ func NewManager(env rpc.Env, log *logconsumer.Consumer, options Options) *Manage
 	for index := range m.partitions {
 		m.partitions[index].Partition = &options.Partitions[index]
 	}
-	m.rounds = flow.RetryBudget{Share: roundsPerRead, Reserve: float64(options.MaxFillCount)}
+	m.rounds = flow.RetryLimit{Share: roundsPerRead, Reserve: float64(options.MaxFillCount)}
 	return m
 }
 

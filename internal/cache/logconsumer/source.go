@@ -21,7 +21,7 @@ const (
 )
 
 // recordHeadReceipt draws a fallback if the head ends an outage. The leader answers
-// first, and would otherwise get the backlogs of a whole region that was cut off.
+// first, and would otherwise get the queues of a whole region that was cut off.
 func (l *Consumer) recordHeadReceipt(from *replica) {
 	now := l.env.Now()
 	if l.headReceivedAt != clock.Never && now.Sub(l.headReceivedAt) > OutageDuration && len(l.replicas) > 1 {
@@ -41,17 +41,17 @@ func (l *Consumer) shouldSwitchSource(from *replica, sentAt clock.Instant) bool 
 	case l.isSupplyingHeads(l.source):
 		// A replica that is catching up answers old queries before it answers current ones.
 		return from == l.nearest && l.headSentAt.Sub(sentAt) <= headQueryInterval
-	case l.isReplayingBacklog():
+	case l.isReplayingQueue():
 		return false
 	default:
 		return from == l.nearest || from == l.fallback || l.env.Now() >= l.fallbackUntil
 	}
 }
 
-// isReplayingBacklog reports whether the source's heads may be queued behind records that the node
+// isReplayingQueue reports whether the source's heads may be queued behind records that the node
 // needs for a proof. A switch would discard the records in transit, and request them again. The wait
 // for a head doubles with each switch, so that it comes to exceed the queue of a link of any speed.
-func (l *Consumer) isReplayingBacklog() bool {
+func (l *Consumer) isReplayingQueue() bool {
 	now := l.env.Now()
 	return now < l.replayDeadline && now.Sub(l.source.headReceivedAt) < OutageDuration<<l.replaySwitchCount && !l.hasFreshProof()
 }

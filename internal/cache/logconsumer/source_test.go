@@ -15,7 +15,7 @@ func (stubHost) ApplyRecords([]byte) error { return nil }
 
 func (stubHost) HandleProgress() {}
 
-func TestSourceStaysWhileItReplaysBacklog(t *testing.T) {
+func TestSourceStaysWhileItReplaysQueue(t *testing.T) {
 	world := rpctest.NewWorld(1)
 	env := world.Start(rpc.Address{HostPort: "node"})
 	source, other := &replica{headReceivedAt: env.Now()}, new(replica)

@@ -38,8 +38,8 @@ func (r *Recipient) addLink(donor *donorState) {
 				r.HandleChunk(chunk)
 			}
 		},
-		OnDisconnect:  func() { r.AbandonRequests(added.Link) },
-		ReceiveBudget: r.ReceiveBudget,
+		OnDisconnect: func() { r.AbandonRequests(added.Link) },
+		ReceiveLimit: r.ReceiveLimit,
 	})
 	donor.links, r.addedLinks = append(donor.links, added), append(r.addedLinks, added.Link)
 }

@@ -129,7 +129,7 @@ func (p *Pacing) MarkUsed() {
 // sampleQueueDelay adjusts the rates. Its timer was due at dueAt.
 func (p *Pacing) sampleQueueDelay(dueAt clock.Instant) {
 	now := p.env.Now()
-	if now.Sub(p.usedAt) > PacingIdleTimeout && p.Send.IsPaidFor(now) {
+	if now.Sub(p.usedAt) > PacingIdleTimeout && p.Send.HasTokens(now) {
 		p.isActive, p.Send, p.Receive = false, flow.SpareRate{}, flow.SpareRate{}
 		return
 	}

@@ -67,8 +67,8 @@ type RecipientOptions struct {
 	Filters *filters.Set
 	Pacing  *Pacing
 	Workers *workerpool.Pool
-	// ReceiveBudget is that of the links to the owners.
-	ReceiveBudget *rpc.ReceiveBudget
+	// ReceiveLimit is that of the links to the owners.
+	ReceiveLimit *rpc.ReceiveLimit
 	// MaxBytes bounds the chunks in the memory of this node, and those that one donor holds for it.
 	MaxBytes      int
 	ReceivedBytes prometheus.Counter

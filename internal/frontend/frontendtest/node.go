@@ -139,10 +139,10 @@ func (n *Node) TakeHeld(t testing.TB, count int) []*frontend.Request {
 	return taken
 }
 
-// Submit implements frontend.Node. It panics if a server omits the BacklogStartedAt of a write.
+// Submit implements frontend.Node. It panics if a server omits the QueueStartedAt of a write.
 func (n *Node) Submit(requests ...*frontend.Request) {
 	for _, request := range requests {
-		if request.Operation != frontend.OperationRead && request.BacklogStartedAt == 0 {
+		if request.Operation != frontend.OperationRead && request.QueueStartedAt == 0 {
 			panic(fmt.Sprintf("write of %q has BacklogStartedAt = 0, expected the start of its connection's frontend.Backlog", request.Key))
 		}
 	}

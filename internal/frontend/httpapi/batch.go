@@ -53,7 +53,7 @@ type batch struct {
 
 func (h *handler) serveBatch(writer http.ResponseWriter, request *http.Request) {
 	writer.Header()[identityHeader] = h.identity
-	b := &batch{account: quota.Account{Budget: h.budget}}
+	b := &batch{account: quota.Account{BufferLimit: h.bufferLimit}}
 	defer b.account.ReleaseAll()
 	form, err := b.readForm(writer, request)
 	if err != nil {

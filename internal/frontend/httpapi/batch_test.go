@@ -33,11 +33,11 @@ func interceptByKey(request *frontend.Request) (frontend.Result, bool) {
 	return frontend.Result{}, false
 }
 
-// occupyMemory leaves 256 KiB of the budget, and the headroom for small reservations.
+// occupyMemory leaves 256 KiB of the limit, and the headroom for small reservations.
 func (f *fixture) occupyMemory() (release func()) {
-	size := int(f.budget.GetAvailableBytes()-f.budget.GetLimitBytes()/16) - 256<<10
-	f.budget.Reserve(size)
-	return func() { f.budget.Release(size) }
+	size := int(f.bufferLimit.GetAvailableBytes()-f.bufferLimit.GetLimitBytes()/16) - 256<<10
+	f.bufferLimit.Reserve(size)
+	return func() { f.bufferLimit.Release(size) }
 }
 
 type batchResult struct {
@@ -122,7 +122,7 @@ func TestLargestBatch(t *testing.T) {
 }
 
 func TestBatchValuesAreBounded(t *testing.T) {
-	f := startFixtureWithBudget(t, auth.NewAuthenticator(auth.AccessWrite), 2*maxBatchValueBytes)
+	f := startFixtureWithLimit(t, auth.NewAuthenticator(auth.AccessWrite), 2*maxBatchValueBytes)
 	value := strings.Repeat("v", keyspace.MaxValueBytes)
 	for _, key := range strings.Split("abcde", "") {
 		f.node.Put(key, value)

@@ -30,7 +30,7 @@ const (
 // Options configures the key routes. All fields but Connections are required.
 type Options struct {
 	Node          frontend.Node
-	Budget        *frontend.BufferBudget
+	BufferLimit   *frontend.BufferLimit
 	Authenticator *auth.Authenticator
 	Shedder       *flow.Shedder
 	// Connections is shared by the process's servers. If it is nil, the server has its own.
@@ -40,7 +40,7 @@ type Options struct {
 type handler struct {
 	shedder                *flow.Shedder
 	node                   frontend.Node
-	budget                 *frontend.BufferBudget
+	bufferLimit            *frontend.BufferLimit
 	readers                chan *localReader
 	readerQueue, turnQueue nodeQueue
 	// identity is the value of identityHeader.
@@ -48,22 +48,22 @@ type handler struct {
 }
 
 // Attach adds the key routes to mux, and makes it the handler of server. It returns
-// the listener for server to serve, which holds the connections of listener within budget.
+// the listener for server to serve, which holds the connections of listener within limit.
 func Attach(server *http.Server, mux *http.ServeMux, listener net.Listener, options Options) net.Listener {
 	registerRoutes(mux, options)
 	server.Handler, server.ConnContext, server.ConnState = markRequestStart(rejectAmbiguousFraming(preserveKeyPaths(mux))), addConnectionToContext, markRequestEnd
 	if options.Connections == nil {
-		options.Connections = quota.NewConnectionTable(options.Budget, math.MaxInt)
+		options.Connections = quota.NewConnectionTable(options.BufferLimit, math.MaxInt)
 	}
-	return newLimitedListener(listener, options.Budget, options.Connections)
+	return newLimitedListener(listener, options.BufferLimit, options.Connections)
 }
 
 func registerRoutes(mux *http.ServeMux, options Options) {
-	node, budget, authenticator := options.Node, options.Budget, options.Authenticator
-	if !budget.ForConnections().Reserve(readerCount * readerBytes) {
-		panic(fmt.Sprintf("httpapi: budget of %d bytes cannot hold %d readers of %d bytes", budget.GetLimitBytes(), readerCount, readerBytes))
+	node, bufferLimit, authenticator := options.Node, options.BufferLimit, options.Authenticator
+	if !bufferLimit.ForConnections().Reserve(readerCount * readerBytes) {
+		panic(fmt.Sprintf("httpapi: budget of %d bytes cannot hold %d readers of %d bytes", bufferLimit.GetLimitBytes(), readerCount, readerBytes))
 	}
-	h := &handler{node: node, budget: budget, shedder: options.Shedder, readers: make(chan *localReader, readerCount), identity: []string{node.GetIdentity()}}
+	h := &handler{node: node, bufferLimit: bufferLimit, shedder: options.Shedder, readers: make(chan *localReader, readerCount), identity: []string{node.GetIdentity()}}
 	for range readerCount {
 		h.readers <- &localReader{reader: node.NewLocalReader()}
 	}
@@ -107,9 +107,9 @@ func isCleanPath(requestPath string) bool {
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header()[identityHeader] = h.identity
 	operation, err := parseRequest(request)
-	account := &quota.Account{Budget: h.budget}
+	account := &quota.Account{BufferLimit: h.bufferLimit}
 	if err == nil && operation.Operation != frontend.OperationRead {
-		account.Budget = h.budget.ForWrites()
+		account.BufferLimit = h.bufferLimit.ForWrites()
 	}
 	defer account.ReleaseAll()
 	if err == nil && operation.Operation == frontend.OperationSet {
@@ -120,7 +120,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	operation.ReceivedAt, operation.Session = clock.Now(), getSession(request)
-	operation.BacklogStartedAt = getConnection(request).backlog.GetStart()
+	operation.QueueStartedAt = getConnection(request).pendingQueue.GetStart()
 	result := h.execute(operation, account, h.shouldShed(request, len(request.RequestURI)+len(operation.Value)))
 	setWriteTimeout(writer)
 	switch {

@@ -27,14 +27,14 @@ import (
 	"example.com/lodestar/internal/verify/testsize"
 )
 
-// budgetBytes is the buffer memory of the smallest node.
-const budgetBytes = 4 << 20
+// bufferLimitBytes is the buffer memory of the smallest node.
+const bufferLimitBytes = 4 << 20
 
 type fixture struct {
-	t        *testing.T
-	node     *frontendtest.Node
-	budget   *frontend.BufferBudget
-	listener *limitedListener
+	t           *testing.T
+	node        *frontendtest.Node
+	bufferLimit *frontend.BufferLimit
+	listener    *limitedListener
 	// fixedTime, unless 0, is the clock of the connection table.
 	fixedTime atomic.Int64
 }
@@ -44,28 +44,28 @@ func startFixture(t *testing.T) *fixture {
 }
 
 func startFixtureWith(t *testing.T, authenticator *auth.Authenticator) *fixture {
-	return startFixtureWithBudget(t, authenticator, budgetBytes)
+	return startFixtureWithLimit(t, authenticator, bufferLimitBytes)
 }
 
-func startFixtureWithBudget(t *testing.T, authenticator *auth.Authenticator, limitBytes int64) *fixture {
+func startFixtureWithLimit(t *testing.T, authenticator *auth.Authenticator, limitBytes int64) *fixture {
 	return startFixtureOnListener(t, authenticator, limitBytes, func(listener net.Listener) net.Listener { return listener })
 }
 
 func startFixtureWithTLS(t *testing.T, config *tls.Config) *fixture {
-	return startFixtureOnListener(t, auth.NewAuthenticator(auth.AccessWrite), budgetBytes, func(listener net.Listener) net.Listener { return tls.NewListener(listener, config) })
+	return startFixtureOnListener(t, auth.NewAuthenticator(auth.AccessWrite), bufferLimitBytes, func(listener net.Listener) net.Listener { return tls.NewListener(listener, config) })
 }
 
 func startFixtureOnListener(t *testing.T, authenticator *auth.Authenticator, limitBytes int64, wrapListener func(net.Listener) net.Listener) *fixture {
-	f := &fixture{t: t, node: frontendtest.NewNode(wire.Member{}), budget: frontend.NewBufferBudget(limitBytes)}
+	f := &fixture{t: t, node: frontendtest.NewNode(wire.Member{}), bufferLimit: frontend.NewBufferLimit(limitBytes)}
 	server := httptest.NewUnstartedServer(nil)
-	server.Listener = Attach(server.Config, http.NewServeMux(), wrapListener(server.Listener), Options{Node: f.node, Budget: f.budget, Authenticator: authenticator, Shedder: new(flow.Shedder)})
+	server.Listener = Attach(server.Config, http.NewServeMux(), wrapListener(server.Listener), Options{Node: f.node, BufferLimit: f.bufferLimit, Authenticator: authenticator, Shedder: new(flow.Shedder)})
 	f.listener = server.Listener.(*limitedListener)
 	f.listener.port.Table.ReadClock = func() clock.Instant { return cmp.Or(clock.Instant(f.fixedTime.Load()), clock.Now()) }
-	idleBytes := f.budget.GetUsedBytes()
+	idleBytes := f.bufferLimit.GetUsedBytes()
 	server.Start()
 	t.Cleanup(func() {
 		server.Close()
-		if usedBytes := f.budget.GetUsedBytes(); usedBytes != idleBytes {
+		if usedBytes := f.bufferLimit.GetUsedBytes(); usedBytes != idleBytes {
 			t.Errorf("reserved bytes after shutdown = %d, expected %d", usedBytes, idleBytes)
 		}
 	})
@@ -233,9 +233,9 @@ func TestLargestValueNeedsMemory(t *testing.T) {
 		exchange{request: "GET /v1/keys/b?strict=true", expectedStatus: 200, expectedBody: value},
 		exchange{request: "GET /v1/keys/none", expectedStatus: 404},
 	)
-	const otherClientBytes = budgetBytes * 3 / 4
-	f.budget.Reserve(otherClientBytes)
-	defer f.budget.Release(otherClientBytes)
+	const otherClientBytes = bufferLimitBytes * 3 / 4
+	f.bufferLimit.Reserve(otherClientBytes)
+	defer f.bufferLimit.Release(otherClientBytes)
 	client.run(
 		exchange{request: "GET /v1/keys/a", expectedStatus: 503, expectedBody: "memory"},
 		exchange{request: "PUT /v1/keys/small", body: "v", expectedStatus: 200},

@@ -35,9 +35,9 @@ type limitedListener struct {
 	overflow []*limitedConn
 }
 
-// newLimitedListener admits connections through table, up to half of budget.
-func newLimitedListener(listener net.Listener, budget *frontend.BufferBudget, table *quota.ConnectionTable) *limitedListener {
-	return &limitedListener{Listener: listener, port: quota.Port{Table: table, MaxBytes: int(budget.GetLimitBytes() / 2), MinIdleTime: minEvictionIdleTime}}
+// newLimitedListener admits connections through table, up to half of limit.
+func newLimitedListener(listener net.Listener, bufferLimit *frontend.BufferLimit, table *quota.ConnectionTable) *limitedListener {
+	return &limitedListener{Listener: listener, port: quota.Port{Table: table, MaxBytes: int(bufferLimit.GetLimitBytes() / 2), MinIdleTime: minEvictionIdleTime}}
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
@@ -101,7 +101,7 @@ type limitedConn struct {
 	headerLineCount atomic.Int64
 	// hasTransferEncoding is true if one of those lines is a Transfer-Encoding header.
 	hasTransferEncoding atomic.Bool
-	backlog             frontend.Backlog
+	pendingQueue        frontend.InputQueue
 	// readBytes counts the input that net/http has taken, and requestOffset what it had taken before the current request.
 	readBytes     atomic.Int64
 	requestOffset int64
@@ -159,7 +159,7 @@ func markRequestStart(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		c := getConnection(request)
 		c.isInRequest.Store(true)
-		c.advanceBacklog()
+		c.advanceQueue()
 		if c.slot != nil {
 			c.slot.MarkBusy()
 		} else {
@@ -176,7 +176,7 @@ func markRequestEnd(socket net.Conn, state http.ConnState) {
 		connection.hasTransferEncoding.Store(false)
 		connection.isInRequest.Store(false)
 		connection.respondedAt = clock.Now()
-		connection.endBacklog()
+		connection.endQueue()
 		if connection.slot != nil {
 			connection.slot.MarkIdle(connection.listener.port.Table.ReadClock())
 		}

@@ -22,7 +22,7 @@ func TestRequestsThatWaitedInTheirSocketsGetOnlyCheapHits(t *testing.T) {
 	f.node.Put("hit", "1")
 	server := httptest.NewUnstartedServer(nil)
 	server.Listener = Attach(server.Config, http.NewServeMux(), server.Listener, Options{
-		Node: f.node, Budget: frontend.NewBufferBudget(budgetBytes), Authenticator: auth.NewAuthenticator(auth.AccessWrite), Shedder: new(flow.Shedder),
+		Node: f.node, BufferLimit: frontend.NewBufferLimit(bufferLimitBytes), Authenticator: auth.NewAuthenticator(auth.AccessWrite), Shedder: new(flow.Shedder),
 	})
 	server.Config.ConnState = func(socket net.Conn, state http.ConnState) {
 		markRequestEnd(socket, state)

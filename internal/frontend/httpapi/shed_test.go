@@ -32,7 +32,7 @@ func TestQueueForTheNodesTurnIsAnOverload(t *testing.T) {
 	server, shedder := httptest.NewUnstartedServer(nil), new(flow.Shedder)
 	server.Listener = Attach(server.Config, http.NewServeMux(), server.Listener, Options{
 		Node: &slowNode{Node: frontendtest.NewNode(wire.Member{})}, Shedder: shedder,
-		Budget: frontend.NewBufferBudget(budgetBytes), Authenticator: auth.NewAuthenticator(auth.AccessWrite),
+		BufferLimit: frontend.NewBufferLimit(bufferLimitBytes), Authenticator: auth.NewAuthenticator(auth.AccessWrite),
 	})
 	server.Start()
 	defer server.Close()

@@ -25,7 +25,7 @@ func TestOnlyAClientThatStopsIsClosed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server, queue := &http.Server{ReadTimeout: stallTimeout, WriteTimeout: stallTimeout}, transport.NewQueue(nil)
 		listener := Attach(server, http.NewServeMux(), queue, Options{
-			Node: frontendtest.NewNode(wire.Member{}), Budget: frontend.NewBufferBudget(16 << 20),
+			Node: frontendtest.NewNode(wire.Member{}), BufferLimit: frontend.NewBufferLimit(16 << 20),
 			Authenticator: auth.NewAuthenticator(auth.AccessWrite), Shedder: new(flow.Shedder),
 		})
 		go func() { _ = server.Serve(listener) }()
@@ -75,7 +75,7 @@ func TestSlowReaderOfALargeBatchIsNotClosed(t *testing.T) {
 	testsize.SkipIfShort(t)
 	t.Parallel()
 	const valueCount, partBytes, stepCount = 12, 16 << 10, 60
-	f := startFixtureWithBudget(t, auth.NewAuthenticator(auth.AccessWrite), 64<<20)
+	f := startFixtureWithLimit(t, auth.NewAuthenticator(auth.AccessWrite), 64<<20)
 	f.node.Put("k", strings.Repeat("v", keyspace.MaxValueBytes))
 	client := f.connect()
 	_, _ = fmt.Fprintf(client.socket, "GET /v1/batch?key=k%s HTTP/1.1\r\nHost: node\r\n\r\n", strings.Repeat("&key=k", valueCount-1))

@@ -17,7 +17,7 @@ func TestCompletionsShareSocketWrites(t *testing.T) {
 		node.SetHolding(true)
 		clientEnd, serverEnd := net.Pipe()
 		defer clientEnd.Close()
-		go newTestServer(node, defaultBudgetBytes).serveConn(t.Context(), serverEnd, Version2)
+		go newTestServer(node, defaultLimitBytes).serveConn(t.Context(), serverEnd, Version2)
 		frames := &ReplyReader{FrameReader: NewFrameReader(clientEnd, clientBufferBytes, maxRequestBytes)}
 		requireNoError(t, frames.ReadMessage(TypeHello, new(Hello)))
 		var requests []Request
@@ -67,7 +67,7 @@ func TestReplyToSlowWriteWaitsForHits(t *testing.T) {
 				node.SetHolding(true)
 				clientEnd, serverEnd := net.Pipe()
 				defer clientEnd.Close()
-				go newTestServer(node, defaultBudgetBytes).serveConn(t.Context(), serverEnd, Version2)
+				go newTestServer(node, defaultLimitBytes).serveConn(t.Context(), serverEnd, Version2)
 				frames := &ReplyReader{FrameReader: NewFrameReader(clientEnd, clientBufferBytes, maxRequestBytes)}
 				requireNoError(t, frames.ReadMessage(TypeHello, new(Hello)))
 				startedAt := time.Now()

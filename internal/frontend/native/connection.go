@@ -47,8 +47,8 @@ type connection struct {
 	output                              output
 	// input is nil unless requests are partly received, or wait for the client to read.
 	input *input
-	// backlog has receivedBytes as its offset, which is at most one buffer past the executed input.
-	backlog       frontend.Backlog
+	// pendingQueue has receivedBytes as its offset, which is at most one buffer past the executed input.
+	pendingQueue  frontend.InputQueue
 	receivedBytes int64
 
 	// wasFailover describes the latest request, and predicts those of the next socket read.
@@ -88,13 +88,13 @@ func (c *connection) ServeStream() {
 
 func (c *connection) serveTurn(now time.Time) {
 	err := c.advancePhase(now)
-	c.backlog.Advance(c.server.ReadClock(), c.receivedBytes, func() int { return inputBufferBytes + multiplex.CountUnreadBytes(c.stream.GetConn()) })
+	c.pendingQueue.Advance(c.server.ReadClock(), c.receivedBytes, func() int { return inputBufferBytes + multiplex.CountUnreadBytes(c.stream.GetConn()) })
 	if err == nil && !c.isBlocked() {
 		c.reloadValues(now)
 		err = c.serveInput(now)
 	}
 	if c.input == nil && !c.stream.HasInput() {
-		c.backlog.End()
+		c.pendingQueue.End()
 	}
 	if err == nil {
 		err = c.flushIfDue(now)
@@ -110,7 +110,7 @@ func (c *connection) serveTurn(now time.Time) {
 
 func (c *connection) advancePhase(now time.Time) error {
 	if c.phase == phaseNew {
-		if c.server.budget.GetAvailableConnectionBytes() < connectionBytes {
+		if c.server.bufferLimit.GetAvailableConnectionBytes() < connectionBytes {
 			return errNoMemory
 		}
 		c.idleMemory.Overdraw(connectionBytes)

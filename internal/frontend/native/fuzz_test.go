@@ -75,10 +75,10 @@ func FuzzServer(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte, segmentBytes uint16) {
 		node := newFakeNode()
 		node.SetPlacement(&placement.Map{Epoch: 1, PartitionCount: 1})
-		server := newTestServer(node, defaultBudgetBytes)
+		server := newTestServer(node, defaultLimitBytes)
 		conn := &scriptedConn{input: bytes.NewReader(data), segmentBytes: 1 + int(segmentBytes)}
 		server.serveConn(t.Context(), conn, Version2)
-		requireEmptyBudget(t, server)
+		requireEmptyLimit(t, server)
 
 		var repliedIDs []uint64
 		for frames := (&ReplyReader{FrameReader: NewFrameReader(&conn.output, 64, wire.MaxFrameBytes)}); ; {

@@ -17,7 +17,7 @@ const (
 	// flushBytes is the size at which hits are written before more are looked up.
 	flushBytes = 32 << 10
 	// unreservedOutputBytes is the size of the hits that a connection can send
-	// at a time while the budget is exhausted.
+	// at a time while the limit is exhausted.
 	unreservedOutputBytes = 4 << 10
 	// completionInterval is the least time between a socket write and one for
 	// completions, while the node holds further requests of the connection. It is

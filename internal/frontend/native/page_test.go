@@ -64,7 +64,7 @@ func TestHitBelowTheFloorIsSubmittedAndItsEvidenceReturns(t *testing.T) {
 		node := newFakeNode()
 		node.Put("a", "old")
 		node.SetHolding(true)
-		client := connectPipe(t, newTestServer(laggingNode{node, node.NewLocalReader()}, defaultBudgetBytes))
+		client := connectPipe(t, newTestServer(laggingNode{node, node.NewLocalReader()}, defaultLimitBytes))
 		read := Request{ID: 7, Key: []byte("a"), Floor: keyspace.Offset{LogID: 9, Index: 500}, IsFailover: true, IsLowPriority: true, Timeout: time.Second}
 		client.send(append(AppendFrame(nil, TypeEvidenceRequest, nil), encodePage(read)...))
 		held := node.TakeHeld(t, 1)[0]
@@ -86,7 +86,7 @@ func TestPageIsAnsweredInOneFrameOrAtHalfItsTimeout(t *testing.T) {
 			node := newFakeNode()
 			node.Put("hit", "1")
 			node.SetHolding(true)
-			client := connectPipe(t, newTestServer(node, defaultBudgetBytes))
+			client := connectPipe(t, newTestServer(node, defaultLimitBytes))
 			startedAt := time.Now()
 			defer time.AfterFunc(missDelay, func() { node.Complete(node.TakeHeld(t, 1)...) }).Stop()
 			client.send(encodePage(Request{ID: 1, Key: []byte("hit"), Timeout: timeout}, newRead(2, "miss")))
@@ -99,7 +99,7 @@ func TestPageIsAnsweredInOneFrameOrAtHalfItsTimeout(t *testing.T) {
 
 func TestOverloadedServerShedsFailoverReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		server := newTestServer(newFakeNode(), defaultBudgetBytes)
+		server := newTestServer(newFakeNode(), defaultLimitBytes)
 		var now clock.Instant
 		for range 20 {
 			now = now.Add(10 * time.Millisecond)
@@ -117,7 +117,7 @@ func TestOverloadedServerShedsFailoverReads(t *testing.T) {
 func TestDirectoryListsOnlyLiveAuthorizedGateways(t *testing.T) {
 	for expectedCount := range 2 {
 		synctest.Test(t, func(t *testing.T) {
-			server := newTestServer(newFakeNode(), defaultBudgetBytes)
+			server := newTestServer(newFakeNode(), defaultLimitBytes)
 			server.CanAnnounce = func(net.Conn, *auth.Grant) bool { return expectedCount == 1 }
 			client := connectPipe(t, server)
 			client.send(AppendFrame(nil, TypeAnnouncement, &Gateway{Member: wire.Member{Name: "g"}, Weight: 5}))

@@ -13,7 +13,7 @@ func TestResidentKeyDoesNotAnswerStrictOrLaterVersion(t *testing.T) {
 	node.SetInterceptor(func(*frontend.Request) (frontend.Result, bool) {
 		return frontend.Result{Status: frontend.StatusOK, Version: 2}, true
 	})
-	client := connectClient(t, newTestServer(node, defaultBudgetBytes))
+	client := connectClient(t, newTestServer(node, defaultLimitBytes))
 	for _, options := range []ReadOptions{{IsStrict: true}, {MinVersion: 2}} {
 		client.send(encodeRequests(Request{ID: 1, Key: []byte("a"), ReadOptions: options}))
 		if reply := client.requireReply(1, frontend.StatusOK); reply.Version != 2 {
@@ -25,7 +25,7 @@ func TestResidentKeyDoesNotAnswerStrictOrLaterVersion(t *testing.T) {
 func TestReceivedAtFollowsTheSend(t *testing.T) {
 	node := newFakeNode()
 	node.SetHolding(true)
-	client := connectClient(t, newTestServer(node, defaultBudgetBytes))
+	client := connectClient(t, newTestServer(node, defaultLimitBytes))
 	for range 3 {
 		sentAt := clock.Now()
 		client.send(encodeRequests(newRead(1, "a")))

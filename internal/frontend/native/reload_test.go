@@ -13,7 +13,7 @@ import (
 	"example.com/lodestar/internal/verify/knownissue"
 )
 
-const smallestNodeBudgetBytes = 4 << 20
+const smallestNodeLimitBytes = 4 << 20
 
 // startBulkRead sends a page of keyCount misses with the largest value, and waits until the unread replies block the server.
 func startBulkRead(t *testing.T, keyCount int) (*Server, *testClient) {
@@ -21,7 +21,7 @@ func startBulkRead(t *testing.T, keyCount int) (*Server, *testClient) {
 	node.SetInterceptor(func(*frontend.Request) (frontend.Result, bool) {
 		return frontend.Result{Status: frontend.StatusOK, Exists: true, Version: 1, Value: value}, true
 	})
-	server := newTestServer(node, smallestNodeBudgetBytes)
+	server := newTestServer(node, smallestNodeLimitBytes)
 	server.ReadClock = func() clock.Instant { return clock.Instant(time.Hour + time.Since(startedAt)) }
 	client, reads := connectPipe(t, server), make([]Request, keyCount)
 	for index := range reads {
@@ -48,8 +48,8 @@ func TestBulkReadIsNotRefusedForItsOwnReplies(t *testing.T) {
 		server, client := startBulkRead(t, 20)
 		for index := range 20 {
 			synctest.Wait()
-			if usedBytes := server.budget.GetUsedBytes(); usedBytes > smallestNodeBudgetBytes/2 {
-				t.Fatalf("used bytes = %d, expected at most half of %d", usedBytes, smallestNodeBudgetBytes)
+			if usedBytes := server.bufferLimit.GetUsedBytes(); usedBytes > smallestNodeLimitBytes/2 {
+				t.Fatalf("used bytes = %d, expected at most half of %d", usedBytes, smallestNodeLimitBytes)
 			}
 			if refusedCount := client.countRefusals(1); refusedCount != 0 {
 				t.Fatalf("frame %d: refused count = %d, expected 0", index, refusedCount)
@@ -61,7 +61,7 @@ func TestBulkReadIsNotRefusedForItsOwnReplies(t *testing.T) {
 func TestDroppedValueIsRefused(t *testing.T) {
 	for name, prepare := range map[string]func(*Server){
 		"after its deadline":               func(*Server) { time.Sleep(time.Second) },
-		"if other clients hold the memory": func(server *Server) { server.budget.Release(-smallestNodeBudgetBytes) },
+		"if other clients hold the memory": func(server *Server) { server.bufferLimit.Release(-smallestNodeLimitBytes) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			server, client := startBulkRead(t, 20)
@@ -78,7 +78,7 @@ func TestVanishedClientReleasesItsDroppedReads(t *testing.T) {
 		server, client := startBulkRead(t, 20)
 		requireNoError(t, client.conn.Close())
 		synctest.Wait()
-		requireEmptyBudget(t, server)
+		requireEmptyLimit(t, server)
 	})
 }
 
@@ -86,7 +86,7 @@ func TestSmallestNodeHoldsTheMissesOfOneCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newFakeNode()
 		node.SetHolding(true)
-		client := connectPipe(t, newTestServer(node, smallestNodeBudgetBytes))
+		client := connectPipe(t, newTestServer(node, smallestNodeLimitBytes))
 		var symptom error
 		for index := 0; index < keyspace.MaxKeysPerCommand && symptom == nil; index++ {
 			client.send(encodeRequests(newRead(uint64(index), fmt.Sprintf("%0250d", index))))

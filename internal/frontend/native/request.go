@@ -135,7 +135,7 @@ func (in *input) addSubmission(request *Request) {
 	data := append(append(slices.Grow(s.storage[:0], keySize+len(request.Value)), request.Key...), request.Value...)
 	s.Request = frontend.Request{
 		Operation: request.Operation, Key: data[:keySize:keySize], Value: data[keySize:], ReceivedAt: in.receivedAt,
-		IsFailover: request.IsFailover, IsLowPriority: request.IsLowPriority, Floor: request.Floor, BacklogStartedAt: in.backlog.GetStart(),
+		IsFailover: request.IsFailover, IsLowPriority: request.IsLowPriority, Floor: request.Floor, QueueStartedAt: in.pendingQueue.GetStart(),
 		MinVersion: request.MinVersion, IsStrict: request.IsStrict, AllowsStale: request.AllowsStale, ReturnsState: request.ReturnsState, Done: s.Done,
 	}
 	if request.Timeout > 0 {

@@ -43,11 +43,11 @@ type Server struct {
 	ReadClock func() clock.Instant
 	GetTime   func() time.Time
 
-	node     frontend.Node
-	budget   *frontend.BufferBudget
-	logger   *slog.Logger
-	registry registry
-	senders  senderCounter
+	node        frontend.Node
+	bufferLimit *frontend.BufferLimit
+	logger      *slog.Logger
+	registry    registry
+	senders     senderCounter
 	// lookups pools *lookup.
 	lookups sync.Pool
 
@@ -61,11 +61,11 @@ type lookup struct {
 	results [maxBatchKeys]frontend.Result
 }
 
-// NewServer returns a server whose connections take their memory from budget.
-func NewServer(node frontend.Node, budget *frontend.BufferBudget, logger *slog.Logger) *Server {
+// NewServer returns a server whose connections take their memory from limit.
+func NewServer(node frontend.Node, bufferLimit *frontend.BufferLimit, logger *slog.Logger) *Server {
 	s := &Server{
 		Shedder: new(flow.Shedder), CanAnnounce: func(net.Conn, *auth.Grant) bool { return false }, ReadClock: clock.Now, GetTime: time.Now,
-		node: node, budget: budget, logger: logger, transferTimeout: transferTimeout, drainTimeout: drainTimeout,
+		node: node, bufferLimit: bufferLimit, logger: logger, transferTimeout: transferTimeout, drainTimeout: drainTimeout,
 	}
 	s.registry.announcements = make(map[*connection]announcement)
 	s.GetGateways = func() []Gateway { return s.registry.listGateways(s.GetTime()) }
@@ -82,7 +82,7 @@ func NewServer(node frontend.Node, budget *frontend.BufferBudget, logger *slog.L
 // the client closes the connection, for 2 s at most.
 func (s *Server) Adopt(ctx context.Context, stream multiplex.Stream, grant *auth.Grant, version int) multiplex.Handler {
 	c := &connection{server: s, stream: stream, grant: grant, shutdown: ctx, stopWatching: context.AfterFunc(ctx, stream.Wake), progressAt: s.GetTime()}
-	c.readMemory.Budget, c.writeMemory.Budget, c.idleMemory.Budget = s.budget, s.budget.ForWrites(), s.budget.ForConnections()
+	c.readMemory.BufferLimit, c.writeMemory.BufferLimit, c.idleMemory.BufferLimit = s.bufferLimit, s.bufferLimit.ForWrites(), s.bufferLimit.ForConnections()
 	c.output = output{stream: stream, memory: &c.readMemory, version: Version(version), getTime: s.GetTime, senders: &s.senders}
 	return c
 }

@@ -26,16 +26,16 @@ import (
 )
 
 const (
-	defaultBudgetBytes = 16 << 20
-	testTimeout        = 30 * time.Second
+	defaultLimitBytes = 16 << 20
+	testTimeout       = 30 * time.Second
 )
 
 var writeGrant = auth.NewAuthenticator(auth.AccessWrite).GetAnonymousGrant()
 
 func TestMain(m *testing.M) { os.Exit(frontendtest.RunWithEachSocketKind(m)) }
 
-func newTestServer(node frontend.Node, budgetBytes int64) *Server {
-	server := NewServer(node, frontend.NewBufferBudget(budgetBytes), slog.New(slog.DiscardHandler))
+func newTestServer(node frontend.Node, bufferLimitBytes int64) *Server {
+	server := NewServer(node, frontend.NewBufferLimit(bufferLimitBytes), slog.New(slog.DiscardHandler))
 	server.transferTimeout, server.drainTimeout = testTimeout, testTimeout
 	return server
 }
@@ -123,9 +123,9 @@ func requireNoError(t testing.TB, err error) {
 	}
 }
 
-func requireEmptyBudget(t testing.TB, server *Server) {
+func requireEmptyLimit(t testing.TB, server *Server) {
 	t.Helper()
-	if usedBytes := server.budget.GetUsedBytes(); usedBytes != 0 {
+	if usedBytes := server.bufferLimit.GetUsedBytes(); usedBytes != 0 {
 		t.Fatalf("used bytes = %d, expected 0", usedBytes)
 	}
 }
@@ -135,7 +135,7 @@ func newRead(id uint64, key string) Request { return Request{ID: id, Key: []byte
 func TestMapForClientsOmitsFormerHolders(t *testing.T) {
 	node := newFakeNode()
 	node.SetPlacement(&placement.Map{Epoch: 7, PartitionCount: 1, LongestLease: time.Minute, FormerHolders: []placement.FormerHolder{{Name: "n1", RPCAddr: "host:1", Epoch: 7}}})
-	client := connectClient(t, newTestServer(node, defaultBudgetBytes))
+	client := connectClient(t, newTestServer(node, defaultLimitBytes))
 	client.send(AppendFrame(nil, TypeMapQuery, nil))
 	var received placement.Map
 	requireNoError(t, client.frames.ReadMessage(TypeMap, &received))
@@ -148,7 +148,7 @@ func TestRepliesFollowCompletionOrder(t *testing.T) {
 	node := newFakeNode()
 	node.Put("hit", "1")
 	node.SetHolding(true)
-	client := connectClient(t, newTestServer(node, defaultBudgetBytes))
+	client := connectClient(t, newTestServer(node, defaultLimitBytes))
 	client.send(encodeRequests(newRead(1, "first miss"), newRead(2, "second miss"), newRead(3, "hit")))
 	client.requireReply(3, frontend.StatusOK)
 	held := node.TakeHeld(t, 2)
@@ -180,7 +180,7 @@ func TestHitDoesNotFollowHigherVersion(t *testing.T) {
 	fake.SetHolding(true)
 	writes := make(chan *frontend.Request, 1)
 	node := &interruptedNode{Node: fake, LocalReader: fake.NewLocalReader(), afterLookup: func() { fake.Complete(<-writes) }}
-	client := connectClient(t, newTestServer(node, defaultBudgetBytes))
+	client := connectClient(t, newTestServer(node, defaultLimitBytes))
 	client.send(encodeRequests(Request{ID: 1, Operation: frontend.OperationSet, Key: []byte("a"), Value: []byte("new")}))
 	writes <- fake.TakeHeld(t, 1)[0]
 	fake.SetHolding(false)
@@ -191,11 +191,11 @@ func TestHitDoesNotFollowHigherVersion(t *testing.T) {
 	}
 }
 
-func TestDefaultBudgetHoldsPendingRequests(t *testing.T) {
+func TestDefaultLimitHoldsPendingRequests(t *testing.T) {
 	const missCount, writeCount = 5000, 12_000 * 130 / 1000
 	node := newFakeNode()
 	node.SetHolding(true)
-	server := newTestServer(node, defaultBudgetBytes)
+	server := newTestServer(node, defaultLimitBytes)
 	client := connectClient(t, server)
 	var requests []Request
 	for id := range uint64(missCount + writeCount) {
@@ -216,10 +216,10 @@ func TestDefaultBudgetHoldsPendingRequests(t *testing.T) {
 		client.requireReply(request.ID, frontend.StatusOK)
 	}
 	client.close()
-	requireEmptyBudget(t, server)
+	requireEmptyLimit(t, server)
 }
 
-func TestExhaustedBudgetRefusesMissesAndServesHits(t *testing.T) {
+func TestExhaustedLimitRefusesMissesAndServesHits(t *testing.T) {
 	node := newFakeNode()
 	node.Put("hit", "1")
 	node.Put("large", strings.Repeat("v", 64<<10))
@@ -229,7 +229,7 @@ func TestExhaustedBudgetRefusesMissesAndServesHits(t *testing.T) {
 	client.send(encodeRequests(newRead(1, "pending"), newRead(2, "hit")))
 	client.requireReply(2, frontend.StatusOK)
 	const foreignBytes = 1<<20 - connectionBytes - 1024
-	if !server.budget.Reserve(foreignBytes) {
+	if !server.bufferLimit.Reserve(foreignBytes) {
 		t.Fatalf("cannot reserve %d bytes", foreignBytes)
 	}
 
@@ -248,29 +248,29 @@ func TestExhaustedBudgetRefusesMissesAndServesHits(t *testing.T) {
 	second.send(encodeRequests(newRead(7, "hit")))
 	second.requireReply(7, frontend.StatusOK)
 	second.close()
-	otherConnections := quota.Account{Budget: server.budget.ForConnections()}
-	otherConnections.Overdraw(int(server.budget.GetAvailableConnectionBytes()))
+	otherConnections := quota.Account{BufferLimit: server.bufferLimit.ForConnections()}
+	otherConnections.Overdraw(int(server.bufferLimit.GetAvailableConnectionBytes()))
 	connectClient(t, server).requireFailure(quota.Refusal.Reason)
 	otherConnections.ReleaseAll()
 
 	client.close()
-	server.budget.Release(foreignBytes)
-	if server.budget.GetUsedBytes() == 0 {
+	server.bufferLimit.Release(foreignBytes)
+	if server.bufferLimit.GetUsedBytes() == 0 {
 		t.Error("used bytes = 0 while the node holds a request")
 	}
 	node.Complete(node.TakeHeld(t, 1)...)
-	requireEmptyBudget(t, server)
+	requireEmptyLimit(t, server)
 }
 
 func TestClientThatDoesNotReadIsBoundedAndClosed(t *testing.T) {
 	node := newFakeNode()
 	node.Put("large", strings.Repeat("v", keyspace.MaxValueBytes))
-	server := newTestServer(node, defaultBudgetBytes)
+	server := newTestServer(node, defaultLimitBytes)
 	server.transferTimeout = 200 * time.Millisecond
 	client := connectClient(t, server)
 	client.send(bytes.Repeat(encodeRequests(newRead(1, "large")), 500))
 	for isServed := false; !isServed; {
-		if usedBytes := server.budget.GetUsedBytes(); usedBytes > keyspace.MaxValueBytes+2*(connectionBytes+inputBytes) {
+		if usedBytes := server.bufferLimit.GetUsedBytes(); usedBytes > keyspace.MaxValueBytes+2*(connectionBytes+inputBytes) {
 			t.Fatalf("used bytes = %d, expected one value at most", usedBytes)
 		}
 		select {
@@ -279,18 +279,18 @@ func TestClientThatDoesNotReadIsBoundedAndClosed(t *testing.T) {
 		case <-time.After(time.Millisecond):
 		}
 	}
-	requireEmptyBudget(t, server)
+	requireEmptyLimit(t, server)
 }
 
 func TestIncompleteLargeRequestTimesOut(t *testing.T) {
-	server := newTestServer(newFakeNode(), defaultBudgetBytes)
+	server := newTestServer(newFakeNode(), defaultLimitBytes)
 	server.transferTimeout = 100 * time.Millisecond
 	client := connectClient(t, server)
 	client.send(encodeRequests(Request{Operation: frontend.OperationSet, Value: make([]byte, 1<<20)})[:inputBufferBytes])
 	_, err := io.Copy(io.Discard, client.conn)
 	requireNoError(t, err)
 	<-client.served
-	requireEmptyBudget(t, server)
+	requireEmptyLimit(t, server)
 }
 
 func TestMalformedInputNamesItsCause(t *testing.T) {
@@ -300,14 +300,14 @@ func TestMalformedInputNamesItsCause(t *testing.T) {
 		"operation 7 is unknown":   {3, 0, 0, 0, byte(TypeWrite), 1, 7, 0},
 		"length is 9":              {3, 0, 0, 0, byte(TypeWrite), 1, 1, 9},
 	} {
-		client := connectClient(t, newTestServer(newFakeNode(), defaultBudgetBytes))
+		client := connectClient(t, newTestServer(newFakeNode(), defaultLimitBytes))
 		client.send(data)
 		client.requireFailure(expectedReason)
 	}
 }
 
 func TestOversizedKeyIsInvalid(t *testing.T) {
-	client := connectClient(t, newTestServer(newFakeNode(), defaultBudgetBytes))
+	client := connectClient(t, newTestServer(newFakeNode(), defaultLimitBytes))
 	client.send(encodeRequests(newRead(1, strings.Repeat("k", keyspace.MaxKeyBytes+1)), newRead(2, "a")))
 	if reply := client.requireReply(1, frontend.StatusInvalid); !strings.Contains(reply.Reason, "1025") {
 		t.Errorf("reason = %q, expected the key size", reply.Reason)
@@ -318,7 +318,7 @@ func TestOversizedKeyIsInvalid(t *testing.T) {
 func TestShutdownDrainsThenCloses(t *testing.T) {
 	node := newFakeNode()
 	node.SetHolding(true)
-	client := connectClient(t, newTestServer(node, defaultBudgetBytes))
+	client := connectClient(t, newTestServer(node, defaultLimitBytes))
 	client.send(encodeRequests(newRead(1, "a")))
 	held := node.TakeHeld(t, 1)
 	client.shutDown()
@@ -329,7 +329,7 @@ func TestShutdownDrainsThenCloses(t *testing.T) {
 	node.Complete(held...)
 	client.requireReply(1, frontend.StatusOK)
 
-	server := newTestServer(node, defaultBudgetBytes)
+	server := newTestServer(node, defaultLimitBytes)
 	server.drainTimeout = time.Millisecond
 	lingering := connectClient(t, server)
 	lingering.shutDown()
@@ -357,7 +357,7 @@ func BenchmarkHits(b *testing.B) {
 		requests[index] = newRead(uint64(index), fmt.Sprintf("price:{%d}", index))
 		node.Put(string(requests[index].Key), strings.Repeat("v", 100))
 	}
-	client, data := connectClient(b, newTestServer(node, defaultBudgetBytes)), encodeRequests(requests...)
+	client, data := connectClient(b, newTestServer(node, defaultLimitBytes)), encodeRequests(requests...)
 	requireNoError(b, client.frames.ReadMessage(TypeHello, new(Hello)))
 	b.ReportAllocs()
 	for index := 0; b.Loop(); index++ {

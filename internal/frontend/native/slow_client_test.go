@@ -13,7 +13,7 @@ import (
 
 func TestSlowClientIsNotClosed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		server := newTestServer(newFakeNode(), defaultBudgetBytes)
+		server := newTestServer(newFakeNode(), defaultLimitBytes)
 		server.transferTimeout = transferTimeout
 		client := connectPipe(t, server)
 		write := Request{ID: 1, Operation: frontend.OperationSet, Key: []byte("k"), Value: make([]byte, keyspace.MaxValueBytes)}

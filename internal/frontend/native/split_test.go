@@ -37,7 +37,7 @@ func (s *drainingStream) GetUnsentBytes() int {
 }
 
 // newSplitTest has reads of distinct values between writes whose values consist of
-// frames. Its budget refuses the largest write, which the server must then skip.
+// frames. Its limit refuses the largest write, which the server must then skip.
 func newSplitTest(t *testing.T, wrap func(multiplex.Stream) multiplex.Stream) frontendtest.SplitTest {
 	const keyCount = 127
 	makeKey := func(index int) string { return fmt.Sprintf("price:{%03d}", index%keyCount) }

@@ -15,7 +15,7 @@ func TestDelayedWriteKeepsItsDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newFakeNode()
 		node.SetHolding(true)
-		server, startedAt := newTestServer(node, defaultBudgetBytes), time.Now()
+		server, startedAt := newTestServer(node, defaultLimitBytes), time.Now()
 		server.ReadClock = func() clock.Instant { return clock.Instant(time.Hour + time.Since(startedAt)) }
 		clientEnd, serverEnd := net.Pipe()
 		defer clientEnd.Close()
@@ -48,7 +48,7 @@ func TestRelayedWriteHasASession(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newFakeNode()
 		node.SetHolding(true)
-		client := connectPipe(t, newTestServer(node, defaultBudgetBytes))
+		client := connectPipe(t, newTestServer(node, defaultLimitBytes))
 		client.send(AppendFrame(AppendFrame(nil, TypeEvidenceRequest, nil), TypeWrite, &Write{Request{Operation: frontend.OperationSet}}))
 		held := node.TakeHeld(t, 1)[0]
 		if held.Session == nil {

@@ -16,7 +16,7 @@ func TestBoundedWriteReturnsItsStateOnRequest(t *testing.T) {
 		node.SetReturnsState(true)
 		clientEnd, serverEnd := net.Pipe()
 		defer clientEnd.Close()
-		go newTestServer(node, defaultBudgetBytes).serveConn(t.Context(), serverEnd, Version3)
+		go newTestServer(node, defaultLimitBytes).serveConn(t.Context(), serverEnd, Version3)
 		client := &testClient{t: t, conn: clientEnd, frames: &ReplyReader{FrameReader: NewFrameReader(clientEnd, clientBufferBytes, wire.MaxFrameBytes)}}
 		requireNoError(t, client.frames.ReadMessage(TypeClock, new(ClockReading)))
 		requireNoError(t, client.frames.ReadMessage(TypeHello, new(Hello)))
@@ -43,7 +43,7 @@ func TestWrittenKindIsSentOnlyOnRequest(t *testing.T) {
 		node.SetInterceptor(func(*frontend.Request) (frontend.Result, bool) {
 			return frontend.Result{Status: frontend.StatusOK, WrittenKind: keyspace.KindInvalidated}, true
 		})
-		client := connectPipe(t, newTestServer(node, defaultBudgetBytes))
+		client := connectPipe(t, newTestServer(node, defaultLimitBytes))
 		client.send(AppendFrame(nil, TypeWrite, &Write{Request{Operation: frontend.OperationSet}}))
 		if result := client.readResults()[0]; result.Status != frontend.StatusOK || result.WrittenKind != 0 {
 			t.Errorf("result = %+v, expected an acknowledgement with WrittenKind 0", result)

@@ -1,4 +1,4 @@
-// Package quota shares a frontend.BufferBudget among clients, so that no client
+// Package quota shares a frontend.BufferLimit among clients, so that no client
 // can hold all of it.
 package quota
 
@@ -25,10 +25,10 @@ var Refusal = frontend.Result{
 	Status: frontend.StatusRefused, Code: frontend.RefusalOverloaded, RetryAfter: 250 * time.Millisecond, Reason: "the node's client buffer memory is in use",
 }
 
-// Account is one client's part of one class of Budget. It is safe for concurrent use.
+// Account is one client's part of one class of BufferLimit. It is safe for concurrent use.
 type Account struct {
-	Budget    *frontend.BufferBudget
-	usedBytes atomic.Int64
+	BufferLimit *frontend.BufferLimit
+	usedBytes   atomic.Int64
 }
 
 // Reserve takes memory without which the client cannot progress.
@@ -65,27 +65,27 @@ func (a *Account) ReserveWaiting(size int) bool {
 	return true
 }
 
-// Overdraw takes memory that is already in use, even past the budget's limit.
+// Overdraw takes memory that is already in use, even past the limit.
 func (a *Account) Overdraw(size int) { a.Release(-size) }
 
-// Release returns size bytes to the budget.
+// Release returns size bytes to the limit.
 func (a *Account) Release(size int) {
 	if size != 0 {
 		a.usedBytes.Add(-int64(size))
-		a.Budget.Release(size)
+		a.BufferLimit.Release(size)
 	}
 }
 
-// ReleaseAll returns all the account's memory to the budget.
-func (a *Account) ReleaseAll() { a.Budget.Release(int(a.usedBytes.Swap(0))) }
+// ReleaseAll returns all the account's memory to the limit.
+func (a *Account) ReleaseAll() { a.BufferLimit.Release(int(a.usedBytes.Swap(0))) }
 
 // GetUsedBytes returns the bytes that the account holds.
 func (a *Account) GetUsedBytes() int { return int(a.usedBytes.Load()) }
 
-func (a *Account) getHeadroomBytes() int { return int(a.Budget.GetReserveBytes() / 2) }
+func (a *Account) getHeadroomBytes() int { return int(a.BufferLimit.GetReserveBytes() / 2) }
 
 func (a *Account) reserveLeaving(size, freeBytes int) bool {
-	if int64(size+freeBytes) > a.Budget.GetAvailableBytes() || !a.Budget.Reserve(size) {
+	if int64(size+freeBytes) > a.BufferLimit.GetAvailableBytes() || !a.BufferLimit.Reserve(size) {
 		return false
 	}
 	a.usedBytes.Add(int64(size))

@@ -26,9 +26,9 @@ const (
 // ConnectionTable admits the client connections of all ports of a process. At a limit, it evicts unauthenticated
 // and idle connections for a new one. The memory of requests has no part in admission. It is safe for concurrent use.
 type ConnectionTable struct {
-	budget       *frontend.BufferBudget
+	bufferLimit  *frontend.BufferLimit
 	maxPortCount int
-	// TLSBytes is the memory outside the budget that is planned for TLS. Set it before the first connection.
+	// TLSBytes is the memory outside the limit that is planned for TLS. Set it before the first connection.
 	TLSBytes int64
 	// ReadClock may be replaced before the first connection.
 	ReadClock func() clock.Instant
@@ -41,15 +41,15 @@ type ConnectionTable struct {
 	scannedAt clock.Instant
 }
 
-// NewConnectionTable returns a table that admits up to maxPortCount connections on each port, as far as budget allows.
-func NewConnectionTable(budget *frontend.BufferBudget, maxPortCount int) *ConnectionTable {
-	return &ConnectionTable{budget: budget, maxPortCount: maxPortCount, ReadClock: clock.Now}
+// NewConnectionTable returns a table that admits up to maxPortCount connections on each port, as far as limit allows.
+func NewConnectionTable(bufferLimit *frontend.BufferLimit, maxPortCount int) *ConnectionTable {
+	return &ConnectionTable{bufferLimit: bufferLimit, maxPortCount: maxPortCount, ReadClock: clock.Now}
 }
 
-// ComputeTLSCharge returns the part of a connection's largest TLS memory, maxBytes, that it reserves in the budget. The rest
-// is in TLSBytes. The parts are in proportion to the two limits, so connections that fit in the budget also fit in TLSBytes.
+// ComputeTLSCharge returns the part of a connection's largest TLS memory, maxBytes, that it reserves in the limit. The rest
+// is in TLSBytes. The parts are in proportion to the two limits, so connections that fit in the limit also fit in TLSBytes.
 func (t *ConnectionTable) ComputeTLSCharge(maxBytes int) int {
-	return maxBytes - int(int64(maxBytes)*t.TLSBytes/(t.TLSBytes+t.budget.GetMaxConnectionBytes()))
+	return maxBytes - int(int64(maxBytes)*t.TLSBytes/(t.TLSBytes+t.bufferLimit.GetMaxConnectionBytes()))
 }
 
 // Port is one listener's part of Table. Its exported fields are required.
@@ -91,7 +91,7 @@ func (p *Port) Admit(size int, onEvict func()) *Slot {
 	if !t.makeRoom(now, size) && p.count >= reservedConnectionCount {
 		return nil
 	}
-	t.budget.ChargeConnections(size)
+	t.bufferLimit.ChargeConnections(size)
 	p.count, p.usedBytes = p.count+1, p.usedBytes+size
 	s := &Slot{port: p, size: size, onEvict: onEvict, admittedAt: now}
 	s.element = t.unauthenticated.PushBack(s)
@@ -109,7 +109,7 @@ func (t *ConnectionTable) MakeRoom(size int) {
 }
 
 func (t *ConnectionTable) makeRoom(now clock.Instant, size int) bool {
-	for t.budget.GetAvailableConnectionBytes() < int64(size) {
+	for t.bufferLimit.GetAvailableConnectionBytes() < int64(size) {
 		if !t.evictSlot(now, nil) {
 			return false
 		}
@@ -190,7 +190,7 @@ func (s *Slot) MarkIdle(now clock.Instant) { s.idleSince.Store(int64(now)) }
 // MarkBusy keeps an authenticated connection from eviction until MarkIdle.
 func (s *Slot) MarkBusy() { s.idleSince.Store(0) }
 
-// Release returns the connection's memory to the budget. Later calls do nothing.
+// Release returns the connection's memory to the limit. Later calls do nothing.
 func (s *Slot) Release() {
 	s.port.Table.mutex.Lock()
 	defer s.port.Table.mutex.Unlock()
@@ -207,5 +207,5 @@ func (s *Slot) releaseLocked() {
 	t.unauthenticated.Remove(s.element)
 	t.authenticated.Remove(s.element)
 	s.element, p.count, p.usedBytes = nil, p.count-1, p.usedBytes-s.size
-	t.budget.ChargeConnections(-s.size)
+	t.bufferLimit.ChargeConnections(-s.size)
 }

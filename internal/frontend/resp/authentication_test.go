@@ -16,7 +16,7 @@ var (
 )
 
 func startSecuredFixture(t *testing.T, adjustments ...func(*Options)) *fixture {
-	f := startFixture(t, defaultBudgetBytes, append([]func(*Options){func(options *Options) {
+	f := startFixture(t, defaultLimitBytes, append([]func(*Options){func(options *Options) {
 		options.Authenticator = auth.NewAuthenticator(auth.AccessNone, readerCredential, writerCredential)
 		options.AuthenticationTimeout = testTimeout
 		options.AdoptNative = adoptWithEcho

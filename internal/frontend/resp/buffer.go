@@ -8,12 +8,12 @@ import (
 )
 
 const (
-	backlogChunkBytes = 8 << 10
-	maxPooledBytes    = 32 << 10
+	queueChunkBytes = 8 << 10
+	maxPooledBytes  = 32 << 10
 )
 
 var (
-	pooledSizes = [...]int{2 << 10, backlogChunkBytes, loopReadBytes, maxPooledBytes}
+	pooledSizes = [...]int{2 << 10, queueChunkBytes, loopReadBytes, maxPooledBytes}
 	bufferPools [len(pooledSizes)]sync.Pool
 )
 
@@ -34,7 +34,7 @@ func allocateBuffer(account *quota.Account, size int) *buffer {
 	return &buffer{bytes: make([]byte, 0, size), account: account}
 }
 
-// recycle returns b, which may be nil, to its pool and its memory to the budget.
+// recycle returns b, which may be nil, to its pool and its memory to the limit.
 func (b *buffer) recycle() {
 	if b == nil {
 		return

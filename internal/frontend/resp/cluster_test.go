@@ -53,7 +53,7 @@ func TestTopologyMapsEverySlotToLiveNode(t *testing.T) {
 
 // startRegion starts two servers that each own half of the slots.
 func startRegion(t *testing.T) [2]*fixture {
-	fixtures := [2]*fixture{startFixture(t, defaultBudgetBytes), startFixture(t, defaultBudgetBytes)}
+	fixtures := [2]*fixture{startFixture(t, defaultLimitBytes), startFixture(t, defaultLimitBytes)}
 	placementMap := &placement.Map{Epoch: 7, PartitionCount: 2, Regions: []placement.Region{
 		{Name: "r0", Owners: []placement.NodeIndex{0, 1}, Successors: []placement.NodeIndex{placement.NoNode, placement.NoNode}},
 	}}
@@ -105,7 +105,7 @@ func TestMovedNodeDoesNotShareItsFormerHoldersID(t *testing.T) {
 
 func TestClientsFollowEndpointWeights(t *testing.T) {
 	var weight atomic.Int64
-	f := startFixture(t, defaultBudgetBytes, func(options *Options) {
+	f := startFixture(t, defaultLimitBytes, func(options *Options) {
 		options.GetEndpoints = func() (uint64, []frontend.Endpoint) {
 			unit := int(weight.Load())
 			return 7, []frontend.Endpoint{

@@ -102,7 +102,7 @@ func TestCommands(t *testing.T) {
 	for name, script := range commandScripts {
 		for _, mode := range []string{"sequential", "pipelined", "fragmented"} {
 			t.Run(name+"/"+mode, func(t *testing.T) {
-				f := startFixture(t, defaultBudgetBytes)
+				f := startFixture(t, defaultLimitBytes)
 				f.node.Put("hit", "h")
 				f.node.Put("miss", "mm")
 				f.node.Evict("miss")
@@ -133,14 +133,14 @@ func TestCommands(t *testing.T) {
 }
 
 func TestInlineCommands(t *testing.T) {
-	client := startFixture(t, defaultBudgetBytes).connect()
+	client := startFixture(t, defaultLimitBytes).connect()
 	client.sendRaw("\xef\xbb\xbfPING\r\n\r\n  \n*0\r\nset \"a b\\x41\\n\"\t'it\\'s \\n'\nGET \"a bA\\n\"\r\nQUIT\r\nPING\r\n")
 	client.expect("+PONG", "+OK", `it's \n`, "+OK")
 	client.expectEOF()
 }
 
 func TestMalformedInputClosesOnlyItsConnection(t *testing.T) {
-	f := startFixture(t, defaultBudgetBytes)
+	f := startFixture(t, defaultLimitBytes)
 	bystander := f.connect()
 	for input, expected := range map[string]string{
 		"*x\r\n":                             "invalid multibulk length 'x'...",
@@ -188,7 +188,7 @@ func adoptWithEcho(_ context.Context, stream multiplex.Stream, grant *auth.Grant
 }
 
 func TestNativeHandOver(t *testing.T) {
-	f := startFixture(t, defaultBudgetBytes, func(options *Options) {
+	f := startFixture(t, defaultLimitBytes, func(options *Options) {
 		options.AdoptNative = adoptWithEcho
 	})
 	client := f.connect()

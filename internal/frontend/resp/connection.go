@@ -60,7 +60,7 @@ type connection struct {
 
 func newConnection(l *loop, stream multiplex.Stream, slot *connectionSlot) *connection {
 	c := &connection{server: l.server, loop: l, stream: stream, slot: slot, id: l.server.lastConnectionID.Add(1), protocol: resp2}
-	c.memory.initialize(c.server.options.Budget)
+	c.memory.initialize(c.server.options.BufferLimit)
 	c.input.stream, c.input.memory, c.input.buffer = stream, &c.memory, c.input.inlineBuffer[:0]
 	c.output.stream, c.output.account = stream, &c.memory.reads
 	c.pipeline.loop, c.pipeline.memory = l, &c.memory
@@ -93,7 +93,7 @@ func (c *connection) ServeStream() {
 // runTurn runs a turn, or leaves it to the loop's group. It returns what it did with new input.
 func (c *connection) runTurn() admission {
 	verdict := admitCommands
-	c.pipeline.backlog.Advance(c.loop.getRoundTime(), c.input.getExecutedBytes(), c.input.countWaitingBytes)
+	c.pipeline.pendingQueue.Advance(c.loop.getRoundTime(), c.input.getExecutedBytes(), c.input.countWaitingBytes)
 	if c.canExecute() {
 		c.pipeline.overdue.advance(c.loop.getRoundTime())
 		queueDelay := c.stream.GetQueueDelay()
@@ -125,7 +125,7 @@ func (c *connection) finishTurn(status executionStatus) {
 	}
 	// This precedes the last write, to which the client may answer with new input.
 	if c.input.isEmpty() && !c.stream.HasInput() {
-		c.pipeline.backlog.End()
+		c.pipeline.pendingQueue.End()
 		if c.pipeline.isEmpty() {
 			c.pipeline.overdue = overdueWindow{}
 		}

@@ -155,7 +155,7 @@ func (c *connection) executeCommand(w *workspace, definition *command, arguments
 		return c.queueInTransaction(definition, arguments, options, size)
 	case definition.format != 0:
 		return c.executeRemotely(definition, arguments, options, size)
-	case definition.name == "ls.native" && (len(c.input.getUnexecuted()) > size || len(c.input.backlog) > 0):
+	case definition.name == "ls.native" && (len(c.input.getUnexecuted()) > size || len(c.input.pendingQueue) > 0):
 		return c.rejectCommand(size, appendErrorf(nil, "ERR LS.NATIVE must be the last input until its reply arrives"))
 	case definition.name == "exec" && c.transaction != nil && !c.transaction.isCaching:
 		c.executeTransaction(w)

@@ -20,46 +20,46 @@ import (
 )
 
 const (
-	defaultBudgetBytes  = 16 << 20
-	smallestBudgetBytes = 4 << 20
-	testTimeout         = time.Minute
+	defaultLimitBytes  = 16 << 20
+	smallestLimitBytes = 4 << 20
+	testTimeout        = time.Minute
 )
 
 func TestMain(m *testing.M) { os.Exit(frontendtest.RunWithEachSocketKind(m)) }
 
 // fixture is a server over a fake node. Its cleanup fails the test if memory stays reserved.
 type fixture struct {
-	t       testing.TB
-	node    *frontendtest.Node
-	server  *Server
-	budget  *frontend.BufferBudget
-	address string
+	t           testing.TB
+	node        *frontendtest.Node
+	server      *Server
+	bufferLimit *frontend.BufferLimit
+	address     string
 	// idleBytes is what the server reserves without any connection.
 	idleBytes int64
 	cancel    context.CancelFunc
 }
 
-func startFixture(t testing.TB, budgetBytes int64, adjustments ...func(*Options)) *fixture {
+func startFixture(t testing.TB, bufferLimitBytes int64, adjustments ...func(*Options)) *fixture {
 	t.Helper()
-	return startListeningFixture(t, budgetBytes, func(listener net.Listener) net.Listener {
+	return startListeningFixture(t, bufferLimitBytes, func(listener net.Listener) net.Listener {
 		return frontendtest.WrappingListener{Listener: listener, Wrap: frontendtest.WrapSocket}
 	}, adjustments...)
 }
 
-func startListeningFixture(t testing.TB, budgetBytes int64, wrap func(net.Listener) net.Listener, adjustments ...func(*Options)) *fixture {
+func startListeningFixture(t testing.TB, bufferLimitBytes int64, wrap func(net.Listener) net.Listener, adjustments ...func(*Options)) *fixture {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	f := &fixture{t: t, address: listener.Addr().String(), budget: frontend.NewBufferBudget(budgetBytes)}
+	f := &fixture{t: t, address: listener.Addr().String(), bufferLimit: frontend.NewBufferLimit(bufferLimitBytes)}
 	f.node = frontendtest.NewNode(wire.Member{Name: "node-" + f.address, Region: "r0", RESPAddr: f.address})
-	options := Options{Node: f.node, Budget: f.budget, Logger: slog.New(slog.DiscardHandler), StallTimeout: testTimeout, DrainTimeout: testTimeout}
+	options := Options{Node: f.node, BufferLimit: f.bufferLimit, Logger: slog.New(slog.DiscardHandler), StallTimeout: testTimeout, DrainTimeout: testTimeout}
 	for _, adjust := range adjustments {
 		adjust(&options)
 	}
 	f.server = NewServer(options)
-	f.idleBytes = f.budget.GetUsedBytes()
+	f.idleBytes = f.bufferLimit.GetUsedBytes()
 	ctx, cancel := context.WithCancel(t.Context())
 	f.cancel = cancel
 	var serving sync.WaitGroup
@@ -77,7 +77,7 @@ func startListeningFixture(t testing.TB, budgetBytes int64, wrap func(net.Listen
 	return f
 }
 
-func (f *fixture) getClientBytes() int64 { return f.budget.GetUsedBytes() - f.idleBytes }
+func (f *fixture) getClientBytes() int64 { return f.bufferLimit.GetUsedBytes() - f.idleBytes }
 
 func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()

@@ -24,7 +24,7 @@ func (c *connection) handleInfo(arguments [][]byte) []byte {
 		{"Cluster", "cluster_enabled:1\n"},
 		{"Lodestar", fmt.Sprintf("node:%s\nregion:%s\nready:%d\nbuffer_used_bytes:%d\nbuffer_limit_bytes:%d\n",
 			removeLineBreaks(server.options.Node.GetIdentity()), removeLineBreaks(member.Region), isReady,
-			server.options.Budget.GetUsedBytes(), server.options.Budget.GetLimitBytes())},
+			server.options.BufferLimit.GetUsedBytes(), server.options.BufferLimit.GetLimitBytes())},
 	}
 	isRequested := func(name string) bool {
 		return slices.ContainsFunc(arguments, func(argument []byte) bool { return isKeyword(argument, name) })

@@ -33,9 +33,9 @@ type input struct {
 	// receivedBytes counts all input that has entered buffer.
 	receivedBytes int64
 
-	// backlog was received while the output was blocked, and follows buffer.
-	backlog       []*buffer
-	backlogOffset int
+	// pendingQueue was received while the output was blocked, and follows buffer.
+	pendingQueue []*buffer
+	queueOffset  int
 
 	inlineBuffer [inlineBufferBytes]byte
 }
@@ -54,11 +54,11 @@ func (i *input) getUnexecuted() []byte {
 func (i *input) consume(size int) { i.offset += size }
 
 func (i *input) isEmpty() bool {
-	return i.offset == len(i.buffer) && len(i.backlog) == 0 && !i.discard.isActive
+	return i.offset == len(i.buffer) && len(i.pendingQueue) == 0 && !i.discard.isActive
 }
 
 // isExhausted reports whether nothing follows the buffer.
-func (i *input) isExhausted() bool { return i.end != endNone && len(i.backlog) == 0 }
+func (i *input) isExhausted() bool { return i.end != endNone && len(i.pendingQueue) == 0 }
 
 func (i *input) stop() { i.end = max(i.end, endAtShutdown) }
 
@@ -75,10 +75,10 @@ func (i *input) receive(loan []byte) bool {
 		i.buffer, i.offset = i.buffer[:copy(i.buffer, unexecuted)], 0
 	}
 	free := i.buffer[len(i.buffer):cap(i.buffer)]
-	i.hasSkippedStream = len(i.backlog) > 0 || len(free) == 0
+	i.hasSkippedStream = len(i.pendingQueue) > 0 || len(free) == 0
 	var size int
-	if len(i.backlog) > 0 {
-		size = i.readBacklog(free)
+	if len(i.pendingQueue) > 0 {
+		size = i.readQueue(free)
 	} else {
 		size = i.readStream(free)
 	}
@@ -91,7 +91,7 @@ func (i *input) getExecutedBytes() int64 { return i.receivedBytes - int64(len(i.
 
 // countWaitingBytes returns how much input has arrived and is not executed.
 func (i *input) countWaitingBytes() int {
-	return len(i.getBuffered()) + len(i.backlog)*backlogChunkBytes + multiplex.CountUnreadBytes(i.stream.GetConn())
+	return len(i.getBuffered()) + len(i.pendingQueue)*queueChunkBytes + multiplex.CountUnreadBytes(i.stream.GetConn())
 }
 
 func (i *input) readStream(destination []byte) int {
@@ -160,42 +160,42 @@ func (i *input) detach() int {
 	return size
 }
 
-func (i *input) readBacklog(destination []byte) int {
-	size := copy(destination, i.backlog[0].bytes[i.backlogOffset:])
-	i.backlogOffset += size
-	if i.backlogOffset == len(i.backlog[0].bytes) {
-		i.backlog[0].recycle()
-		i.backlog[0] = nil
-		i.backlog, i.backlogOffset = i.backlog[1:], 0
+func (i *input) readQueue(destination []byte) int {
+	size := copy(destination, i.pendingQueue[0].bytes[i.queueOffset:])
+	i.queueOffset += size
+	if i.queueOffset == len(i.pendingQueue[0].bytes) {
+		i.pendingQueue[0].recycle()
+		i.pendingQueue[0] = nil
+		i.pendingQueue, i.queueOffset = i.pendingQueue[1:], 0
 	}
-	if len(i.backlog) == 0 {
-		i.backlog = nil
+	if len(i.pendingQueue) == 0 {
+		i.pendingQueue = nil
 	}
 	return size
 }
 
-// readAhead reads into the backlog while the output is blocked, and reports whether that began
+// readAhead reads into the queue while the output is blocked, and reports whether that began
 // a chunk. Stock clients write a whole pipeline before they read, so a server that stopped reading
 // would deadlock with them. Commands are kept instead of replies because they are usually far smaller.
 func (i *input) readAhead() bool {
-	if count := len(i.backlog); count > 0 && len(i.backlog[count-1].bytes) < backlogChunkBytes {
-		i.fillChunk(i.backlog[count-1])
+	if count := len(i.pendingQueue); count > 0 && len(i.pendingQueue[count-1].bytes) < queueChunkBytes {
+		i.fillChunk(i.pendingQueue[count-1])
 		return false
 	}
-	if !i.memory.current.ReserveOptional(backlogChunkBytes) {
+	if !i.memory.current.ReserveOptional(queueChunkBytes) {
 		return false
 	}
-	chunk := allocateBuffer(i.memory.current, backlogChunkBytes)
+	chunk := allocateBuffer(i.memory.current, queueChunkBytes)
 	i.fillChunk(chunk)
 	if len(chunk.bytes) == 0 {
 		chunk.recycle()
 		return false
 	}
-	i.backlog = append(i.backlog, chunk)
+	i.pendingQueue = append(i.pendingQueue, chunk)
 	return true
 }
 
 func (i *input) fillChunk(chunk *buffer) {
-	size := i.readStream(chunk.bytes[len(chunk.bytes):backlogChunkBytes])
+	size := i.readStream(chunk.bytes[len(chunk.bytes):queueChunkBytes])
 	chunk.bytes = chunk.bytes[:len(chunk.bytes)+size]
 }

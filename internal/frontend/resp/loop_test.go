@@ -47,10 +47,10 @@ func connectMany(f *fixture, count int) (clients []*testClient) {
 	return clients
 }
 
-// Each key is the instant before it was sent. The smallest budget has one loop.
+// Each key is the instant before it was sent. The smallest limit has one loop.
 func TestLoopGathersKeysAndReadsTheClockAfterThem(t *testing.T) {
 	var gatheredCount atomic.Int64
-	f := startFixture(t, smallestBudgetBytes, func(options *Options) {
+	f := startFixture(t, smallestLimitBytes, func(options *Options) {
 		options.Node = observingNode{options.Node, func(receivedAt clock.Instant, keys [][]byte) {
 			for _, key := range keys {
 				if sentAt, _ := strconv.ParseInt(string(key), 10, 64); receivedAt < clock.Instant(sentAt) {
@@ -118,7 +118,7 @@ func exerciseClients(f *fixture, clients []*testClient) {
 }
 
 func TestLoopKeepsEachConnectionsRepliesApart(t *testing.T) {
-	f := startFixture(t, smallestBudgetBytes)
+	f := startFixture(t, smallestLimitBytes)
 	exerciseClients(f, connectMany(f, 12))
 }
 
@@ -140,7 +140,7 @@ func (l smallBufferListener) Accept() (net.Conn, error) {
 
 func TestLoopServesTLS(t *testing.T) {
 	serverConfig, config := frontendtest.NewTLSConfigs()
-	f := startListeningFixture(t, defaultBudgetBytes, func(listener net.Listener) net.Listener {
+	f := startListeningFixture(t, defaultLimitBytes, func(listener net.Listener) net.Listener {
 		return smallBufferListener{listener, serverConfig}
 	})
 	clients := connectMany(f, 6)
@@ -164,7 +164,7 @@ func TestLoopServesTLS(t *testing.T) {
 }
 
 func TestIdleConnectionEnds(t *testing.T) {
-	f := startFixture(t, defaultBudgetBytes)
+	f := startFixture(t, defaultLimitBytes)
 	f.node.Put("k", "v")
 	clients := connectMany(f, 2)
 	for range 20 {

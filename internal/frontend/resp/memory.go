@@ -31,7 +31,7 @@ const (
 	reservationTooLarge
 )
 
-// memory is a connection's part of the buffer budget.
+// memory is a connection's part of the buffer limit.
 type memory struct {
 	reads, writes quota.Account
 	// current is the account of the latest command. It also pays for the input behind that command.
@@ -41,8 +41,8 @@ type memory struct {
 	lastOutcome reservation
 }
 
-func (m *memory) initialize(budget *frontend.BufferBudget) {
-	m.reads.Budget, m.writes.Budget, m.current = budget, budget.ForWrites(), &m.reads
+func (m *memory) initialize(bufferLimit *frontend.BufferLimit) {
+	m.reads.BufferLimit, m.writes.BufferLimit, m.current = bufferLimit, bufferLimit.ForWrites(), &m.reads
 }
 
 // selectAccount makes the account of definition, which may be nil, the current one.
@@ -60,7 +60,7 @@ func (m *memory) reserveRequired(account *quota.Account, size int) reservation {
 		m.starvedAt, m.lastOutcome = 0, reservationGranted
 		return m.lastOutcome
 	}
-	// Large commands take turns. A budget without room for a small one is an overload.
+	// Large commands take turns. A limit without room for a small one is an overload.
 	now, maxWait := clock.Now(), quota.MaxWait
 	if size <= maxPooledBytes {
 		maxWait = flow.TargetQueueDelay
@@ -82,7 +82,7 @@ func (m *memory) getRetryDelay() time.Duration {
 	return quota.PollInterval + clock.Now().Sub(m.starvedAt)/4
 }
 
-func (m *memory) getMaxBytes() int { return int(m.reads.Budget.GetLimitBytes() * 3 / 4) }
+func (m *memory) getMaxBytes() int { return int(m.reads.BufferLimit.GetLimitBytes() * 3 / 4) }
 
 func (m *memory) releaseAll() {
 	m.reads.ReleaseAll()
@@ -92,5 +92,5 @@ func (m *memory) releaseAll() {
 // getLoanBytes returns how much of a loop's buffer a connection may use. What a turn leaves
 // there is charged to account afterwards, when it can no longer be refused.
 func getLoanBytes(account *quota.Account) int {
-	return max(int(account.Budget.GetAvailableBytes()/loanDivisor), inlineBufferBytes)
+	return max(int(account.BufferLimit.GetAvailableBytes()/loanDivisor), inlineBufferBytes)
 }

@@ -28,7 +28,7 @@ func getLiveBytes() int64 {
 }
 
 func TestOversizedInputIsDiscarded(t *testing.T) {
-	client := startFixture(t, smallestBudgetBytes).connect()
+	client := startFixture(t, smallestLimitBytes).connect()
 	longKey := strings.Repeat("k", keyspace.MaxKeyBytes+1)
 	for _, test := range []struct{ input, expected string }{
 		{encodeCommand("GET", longKey), "key size in bytes is 1025, which exceeds the limit of 1024"},
@@ -50,13 +50,13 @@ func TestOversizedInputIsDiscarded(t *testing.T) {
 
 func TestInputAtTheLimitsIsAccepted(t *testing.T) {
 	longKey := strings.Repeat("k", keyspace.MaxKeyBytes)
-	client := startFixture(t, smallestBudgetBytes).connect()
+	client := startFixture(t, smallestLimitBytes).connect()
 	client.sendRaw(encodeCommand("SET", longKey, largestValue) + encodeCommand("GET", longKey) + encodeCommand("ECHO", largestValue))
 	client.expect("+OK", largestValue, largestValue)
 	client.sendRaw(encodeCommand(append([]string{"EXISTS", longKey}, makeKeys(4095)...)...))
 	client.expect(":1")
 
-	client = startFixture(t, defaultBudgetBytes).connect()
+	client = startFixture(t, defaultLimitBytes).connect()
 	client.sendRaw(encodeCommand(append([]string{"DEL"}, slices.Repeat([]string{longKey}, 4096)...)...))
 	client.expect(":0")
 }
@@ -64,7 +64,7 @@ func TestInputAtTheLimitsIsAccepted(t *testing.T) {
 // The reply would be 4 GiB. The client reads part of it and disconnects.
 func TestLargestReplyIsStreamed(t *testing.T) {
 	testsize.SkipIfShort(t)
-	f := startFixture(t, smallestBudgetBytes)
+	f := startFixture(t, smallestLimitBytes)
 	f.node.SetHolding(true)
 	client := f.connect()
 	baselineBytes := getLiveBytes()
@@ -100,7 +100,7 @@ func TestLargestReplyIsStreamed(t *testing.T) {
 		measurePeakGrowth()
 		client.expect(largestValue)
 	}
-	if growthBytes := measurePeakGrowth(); growthBytes > smallestBudgetBytes+keyspace.MaxValueBytes {
+	if growthBytes := measurePeakGrowth(); growthBytes > smallestLimitBytes+keyspace.MaxValueBytes {
 		t.Errorf("memory growth = %d bytes, expected at most the budget and the node's value", growthBytes)
 	}
 	bystander := f.connect()
@@ -108,8 +108,8 @@ func TestLargestReplyIsStreamed(t *testing.T) {
 	bystander.expect(":1048576")
 }
 
-func TestRepliesLargerThanTheBudget(t *testing.T) {
-	f := startFixture(t, smallestBudgetBytes)
+func TestRepliesLargerThanTheLimit(t *testing.T) {
+	f := startFixture(t, smallestLimitBytes)
 	keys := makeKeys(12)
 	var values, lines []string
 	for index, key := range keys {
@@ -123,7 +123,7 @@ func TestRepliesLargerThanTheBudget(t *testing.T) {
 }
 
 func TestRefusalAfterStreamingStartsClosesTheConnection(t *testing.T) {
-	f := startFixture(t, smallestBudgetBytes)
+	f := startFixture(t, smallestLimitBytes)
 	keys, readCounts := makeKeys(8), map[string]int{}
 	f.node.SetInterceptor(func(request *frontend.Request) (frontend.Result, bool) {
 		if readCounts[string(request.Key)]++; readCounts["key7"] > 1 {
@@ -140,7 +140,7 @@ func TestRefusalAfterStreamingStartsClosesTheConnection(t *testing.T) {
 
 // The pipeline and its replies both exceed the socket buffers, so the server must keep reading while its writes block.
 func TestClientWritesWholePipelineBeforeReading(t *testing.T) {
-	f := startFixture(t, 4*defaultBudgetBytes)
+	f := startFixture(t, 4*defaultLimitBytes)
 	key, value := strings.Repeat("k", 1000), strings.Repeat("v", 2000)
 	f.node.Put(key, value)
 	client := f.connect()
@@ -150,7 +150,7 @@ func TestClientWritesWholePipelineBeforeReading(t *testing.T) {
 }
 
 func TestClientThatNeverReadsIsBoundedAndDropped(t *testing.T) {
-	f := startFixture(t, smallestBudgetBytes, func(options *Options) { options.StallTimeout = 300 * time.Millisecond })
+	f := startFixture(t, smallestLimitBytes, func(options *Options) { options.StallTimeout = 300 * time.Millisecond })
 	f.node.Put("k", largestValue[:10_000])
 	client, pipeline := f.connect(), strings.Repeat(encodeCommand("GET", "k"), 1000)
 	var isDropped atomic.Bool
@@ -162,8 +162,8 @@ func TestClientThatNeverReadsIsBoundedAndDropped(t *testing.T) {
 	}()
 	bystander := f.connect()
 	waitUntil(t, "the client is dropped", func() bool {
-		if clientBytes := f.getClientBytes(); clientBytes > smallestBudgetBytes*5/8 {
-			t.Fatalf("reserved bytes = %d, expected about half of %d at most", clientBytes, smallestBudgetBytes)
+		if clientBytes := f.getClientBytes(); clientBytes > smallestLimitBytes*5/8 {
+			t.Fatalf("reserved bytes = %d, expected about half of %d at most", clientBytes, smallestLimitBytes)
 		}
 		bystander.send("GET none")
 		bystander.expect("nil")
@@ -172,7 +172,7 @@ func TestClientThatNeverReadsIsBoundedAndDropped(t *testing.T) {
 }
 
 func TestIncompleteCommandTimesOut(t *testing.T) {
-	f := startFixture(t, smallestBudgetBytes, func(options *Options) { options.StallTimeout = 200 * time.Millisecond })
+	f := startFixture(t, smallestLimitBytes, func(options *Options) { options.StallTimeout = 200 * time.Millisecond })
 	idleClient, client := f.connect(), f.connect()
 	idleClient.send(slices.Repeat([]string{"PING"}, 18)...)
 	idleClient.expect(slices.Repeat([]string{"+PONG"}, 18)...)
@@ -185,16 +185,16 @@ func TestIncompleteCommandTimesOut(t *testing.T) {
 }
 
 func TestTransactionMemoryIsLimited(t *testing.T) {
-	client := startFixture(t, smallestBudgetBytes).connect()
+	client := startFixture(t, smallestLimitBytes).connect()
 	line := "MGET " + strings.Join(makeKeys(2000), " ")
 	client.send("MULTI", line, line, "EXEC")
 	const limitError = "-ERR transaction memory in bytes is ... the limit of 1048576..."
 	client.expect("+OK", "+QUEUED", "+QUEUED", "["+limitError+" "+limitError+"]")
 }
 
-func TestFailedTransactionsReplyMayExceedTheBudget(t *testing.T) {
+func TestFailedTransactionsReplyMayExceedTheLimit(t *testing.T) {
 	const commandCount = 100_000
-	f := startFixture(t, smallestBudgetBytes)
+	f := startFixture(t, smallestLimitBytes)
 	client := f.connect()
 	client.send("MULTI")
 	client.expect("+OK")
@@ -208,32 +208,32 @@ func TestFailedTransactionsReplyMayExceedTheBudget(t *testing.T) {
 	}
 	for range commandCount {
 		client.expect("-ERR MULTI accepts only reads...")
-		if usedBytes := f.budget.GetUsedBytes(); usedBytes > smallestBudgetBytes {
-			t.Fatalf("used bytes = %d, expected at most %d", usedBytes, smallestBudgetBytes)
+		if usedBytes := f.bufferLimit.GetUsedBytes(); usedBytes > smallestLimitBytes {
+			t.Fatalf("used bytes = %d, expected at most %d", usedBytes, smallestLimitBytes)
 		}
 	}
 	client.expect("+PONG")
 }
 
-func TestExhaustedBudgetRefusesMissesAndServesHits(t *testing.T) {
-	f := startFixture(t, smallestBudgetBytes)
+func TestExhaustedLimitRefusesMissesAndServesHits(t *testing.T) {
+	f := startFixture(t, smallestLimitBytes)
 	f.node.Put("hit", "h")
 	client := f.connect()
 	client.send("PING")
 	client.expect("+PONG")
 	waitUntil(t, "the connection is idle", func() bool { return f.getClientBytes() == connectionBytes })
-	freeBytes := int(f.budget.GetLimitBytes() - f.budget.GetUsedBytes())
-	f.budget.Reserve(freeBytes)
+	freeBytes := int(f.bufferLimit.GetLimitBytes() - f.bufferLimit.GetUsedBytes())
+	f.bufferLimit.Reserve(freeBytes)
 	client.send("GET hit", "GET miss", "SET k "+largestValue, "MGET hit hit")
 	client.expect("h", "-RETRYAFTER 250 ...memory...", "-RETRYAFTER 250 ...memory...", "[h h]")
-	f.budget.Release(freeBytes)
+	f.bufferLimit.Release(freeBytes)
 	client.send("GET k")
 	client.expect("nil")
 }
 
 // Each write either succeeds or is refused without effect, and all clients finish.
 func TestConcurrentLargeWrites(t *testing.T) {
-	f := startFixture(t, smallestBudgetBytes)
+	f := startFixture(t, smallestLimitBytes)
 	var writers sync.WaitGroup
 	for _, key := range makeKeys(12) {
 		client := f.connect()
@@ -266,7 +266,7 @@ func TestVanishedClientReleasesMemory(t *testing.T) {
 }
 
 func TestConnectionLimit(t *testing.T) {
-	f := startFixture(t, smallestBudgetBytes)
+	f := startFixture(t, smallestLimitBytes)
 	clients := make([]*testClient, f.server.getMaxConnectionCount(nil))
 	for index := range clients {
 		clients[index] = f.connect()
@@ -281,7 +281,7 @@ func TestConnectionLimit(t *testing.T) {
 // BenchmarkIdleConnection reports the memory of a connection that has run a miss. It includes the client's socket.
 func BenchmarkIdleConnection(b *testing.B) {
 	const connectionCount = 1500
-	f := startFixture(b, defaultBudgetBytes)
+	f := startFixture(b, defaultLimitBytes)
 	baselineBytes := getLiveBytes()
 	for range connectionCount {
 		client := f.connect()

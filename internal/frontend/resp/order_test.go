@@ -21,7 +21,7 @@ func makeResult(version keyspace.Version, value string) frontend.Result {
 }
 
 func startHoldingFixture(t *testing.T, adjustments ...func(*Options)) (*fixture, *testClient) {
-	f := startFixture(t, defaultBudgetBytes, adjustments...)
+	f := startFixture(t, defaultLimitBytes, adjustments...)
 	f.node.SetHolding(true)
 	return f, f.connect()
 }
@@ -57,7 +57,7 @@ func TestPipelinedMissesWaitConcurrently(t *testing.T) {
 }
 
 func TestBatchCostsOneLookupAndOneSubmit(t *testing.T) {
-	f := startFixture(t, defaultBudgetBytes)
+	f := startFixture(t, defaultLimitBytes)
 	client := f.connect()
 	client.send("GET a", "MGET b c", "EXISTS d", "LS.GET e")
 	client.expect("nil", "[nil nil]", ":0", "[nil :0 fresh origin]")
@@ -192,20 +192,20 @@ type readerNode struct {
 func (n readerNode) NewLocalReader() frontend.LocalReader { return n.reader }
 
 func TestDuplicateHitsInOneLookupNeverDescend(t *testing.T) {
-	client := startFixture(t, defaultBudgetBytes, func(options *Options) { options.Node = readerNode{options.Node, descendingReader{}} }).connect()
+	client := startFixture(t, defaultLimitBytes, func(options *Options) { options.Node = readerNode{options.Node, descendingReader{}} }).connect()
 	client.send("MGET a b a c", "GET b")
 	client.expect("[9 8 9 6]", "8")
 }
 
 // TestRandomSchedules pipelines reads and writes of a few keys. The node executes
 // writes in order and reads at any time, delivers results in any order, and takes
-// writes from another client. Large values force drops on the smallest budget.
+// writes from another client. Large values force drops on the smallest limit.
 func TestRandomSchedules(t *testing.T) {
 	const seedCount = 24
 	for seed := uint64(0); seed < seedCount; seed += seedCount / testsize.ChooseCount(seedCount, 2) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
-			f := startFixture(t, smallestBudgetBytes, func(options *Options) { options.DrainTimeout = time.Millisecond })
+			f := startFixture(t, smallestLimitBytes, func(options *Options) { options.DrainTimeout = time.Millisecond })
 			f.node.SetHolding(true)
 			f.node.SetReturnsState(seed >= 12)
 			random, keys := rand.New(rand.NewPCG(seed, 0)), makeKeys(3)

@@ -15,7 +15,7 @@ const (
 	// maxTurnBytes of output end a turn, so that other connections get theirs.
 	maxTurnBytes = 256 << 10
 	// maxHeldBytes is a pooled size that holds a page.
-	maxHeldBytes = backlogChunkBytes
+	maxHeldBytes = queueChunkBytes
 )
 
 // output collects a turn's replies in its loop's buffer, and writes them to the stream.

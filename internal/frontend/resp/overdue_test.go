@@ -164,8 +164,8 @@ func TestTimeoutPausesWhileTheClientReadsEarlierReplies(t *testing.T) {
 	c := handler.(soleConnection)
 	stream := &congestedStream{Stream: c.stream}
 	c.output.stream = stream
-	budget := c.server.options.Budget
-	budget.Reserve(int(smallestBudgetBytes - budget.GetUsedBytes() - 7*keyspace.MaxValueBytes/4))
+	bufferLimit := c.server.options.BufferLimit
+	bufferLimit.Reserve(int(smallestLimitBytes - bufferLimit.GetUsedBytes() - 7*keyspace.MaxValueBytes/4))
 	startedAt := clock.Now()
 	handler.ServeStream()
 	requests := node.TakeHeld(t, 2)
@@ -220,7 +220,7 @@ func (scriptedStream) Yield()                       {}
 func startScriptedConnection(input string) (*frontendtest.Node, multiplex.Handler) {
 	node := frontendtest.NewNode(wire.Member{})
 	node.SetHolding(true)
-	server := NewServer(Options{Node: node, Budget: frontend.NewBufferBudget(smallestBudgetBytes), Logger: slog.New(slog.DiscardHandler), StallTimeout: testTimeout})
+	server := NewServer(Options{Node: node, BufferLimit: frontend.NewBufferLimit(smallestLimitBytes), Logger: slog.New(slog.DiscardHandler), StallTimeout: testTimeout})
 	return node, server.NewHandler(scriptedStream{input: strings.NewReader(input)})
 }
 
@@ -256,11 +256,11 @@ func TestOverdueWindowOutlastsAStallAndEndsWithFurtherTurns(t *testing.T) {
 
 // startDroppingFixture leaves so little memory that the largest value is dropped, and fits when it is read again.
 func startDroppingFixture(t *testing.T) (*fixture, *testClient) {
-	f := startFixture(t, smallestBudgetBytes)
+	f := startFixture(t, smallestLimitBytes)
 	f.node.SetHolding(true)
 	client := f.connect()
-	otherClientsBytes := int(smallestBudgetBytes - f.budget.GetUsedBytes() - 7*keyspace.MaxValueBytes/4)
-	f.budget.Reserve(otherClientsBytes)
-	t.Cleanup(func() { f.budget.Release(otherClientsBytes) })
+	otherClientsBytes := int(smallestLimitBytes - f.bufferLimit.GetUsedBytes() - 7*keyspace.MaxValueBytes/4)
+	f.bufferLimit.Reserve(otherClientsBytes)
+	t.Cleanup(func() { f.bufferLimit.Release(otherClientsBytes) })
 	return f, client
 }

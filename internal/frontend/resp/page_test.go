@@ -105,13 +105,13 @@ func TestDoneCopiesSmallValues(t *testing.T) {
 	client.expect("[" + value + " " + value + " " + value + "]")
 }
 
-// A woken connection takes input from its backlog, and can have its turn to read in the same round.
+// A woken connection takes input from its queue, and can have its turn to read in the same round.
 func TestSecondTurnInOneRoundRepeatsNoCommand(t *testing.T) {
 	node := frontendtest.NewNode(wire.Member{})
 	node.Put("a", "1")
 	node.Put("b", "2")
 	stream := &memoryStream{input: []byte("GET a\nPING\r\nGET b\n"), readBytes: len("GET a\n")}
-	c := NewServer(Options{Node: node, Budget: frontend.NewBufferBudget(defaultBudgetBytes)}).NewHandler(stream).(soleConnection)
+	c := NewServer(Options{Node: node, BufferLimit: frontend.NewBufferLimit(defaultLimitBytes)}).NewHandler(stream).(soleConnection)
 	c.connection.ServeStream()
 	c.connection.ServeStream()
 	if len(c.loop.group) != 1 || stream.writeCount > 0 {
@@ -125,10 +125,10 @@ func TestSecondTurnInOneRoundRepeatsNoCommand(t *testing.T) {
 	}
 }
 
-// The client reads late, so the server builds a backlog, and the misses wake it while it works that off.
-func TestBacklogOfHitsAndMissesIsAnsweredInOrder(t *testing.T) {
+// The client reads late, so the server builds a queue, and the misses wake it while it works that off.
+func TestQueueOfHitsAndMissesIsAnsweredInOrder(t *testing.T) {
 	testsize.SkipIfShort(t)
-	f := startFixture(t, 4*defaultBudgetBytes)
+	f := startFixture(t, 4*defaultLimitBytes)
 	keys := makeKeys(1000)
 	var pipeline string
 	var values []string
@@ -175,7 +175,7 @@ func TestLateInputIsRefusedUnexecuted(t *testing.T) {
 	node := frontendtest.NewNode(wire.Member{})
 	serve := func(queueDelay time.Duration) *testClient {
 		stream := &memoryStream{input: []byte(input), readBytes: 30, queueDelay: queueDelay}
-		serveToEnd(t, Options{Node: node, Budget: frontend.NewBufferBudget(defaultBudgetBytes), Shedder: shedder}, stream)
+		serveToEnd(t, Options{Node: node, BufferLimit: frontend.NewBufferLimit(defaultLimitBytes), Shedder: shedder}, stream)
 		return &testClient{t: t, reader: bufio.NewReader(&stream.output)}
 	}
 	const refusal = "-RETRYAFTER ... overloaded"
@@ -194,13 +194,13 @@ func TestBusyServerRefusesOnlyClientsOfOtherRegions(t *testing.T) {
 	for name, expected := range map[string]string{"region=r1": "nil", "lodestar-region=r0,pod=3": "nil", "checkout,lodestar-region=r1": "-RETRYAFTER ... overloaded"} {
 		naming := encodeCommand("CLIENT", "SETNAME", name)
 		stream := &memoryStream{input: []byte(naming + encodeCommand("GET", "k")), readBytes: len(naming), queueDelay: flow.MaxQueueDelay}
-		serveToEnd(t, Options{Node: frontendtest.NewNode(wire.Member{Region: "r0"}), Budget: frontend.NewBufferBudget(defaultBudgetBytes), Shedder: shedder}, stream)
+		serveToEnd(t, Options{Node: frontendtest.NewNode(wire.Member{Region: "r0"}), BufferLimit: frontend.NewBufferLimit(defaultLimitBytes), Shedder: shedder}, stream)
 		(&testClient{t: t, reader: bufio.NewReader(&stream.output)}).expect("+OK", expected)
 	}
 }
 
 func TestPendingWritesLeaveMemoryForReads(t *testing.T) {
-	f := startFixture(t, smallestBudgetBytes, func(options *Options) { options.DrainTimeout = time.Millisecond })
+	f := startFixture(t, smallestLimitBytes, func(options *Options) { options.DrainTimeout = time.Millisecond })
 	f.node.SetHolding(true)
 	reader, writers := f.connect(), connectMany(f, 400)
 	writers[len(writers)-1].send("PING")
@@ -229,7 +229,7 @@ func TestConnectionClosesWhileTheGroupHoldsTheLoopsInput(t *testing.T) {
 	value := strings.Repeat("v", loopReadBytes*2/3)
 	closing := &memoryStream{input: []byte("GET a\nQUIT\nECHO " + value + "\n"), readBytes: loopReadBytes}
 	other := &memoryStream{input: []byte("GET a\nECHO " + value + "\n"), readBytes: loopReadBytes}
-	first := NewServer(Options{Node: node, Budget: frontend.NewBufferBudget(defaultBudgetBytes)}).NewHandler(closing).(soleConnection)
+	first := NewServer(Options{Node: node, BufferLimit: frontend.NewBufferLimit(defaultLimitBytes)}).NewHandler(closing).(soleConnection)
 	first.connection.ServeStream()
 	newConnection(first.loop, other, first.server.admitConnection(0)).ServeStream()
 	if replies, expected := closing.output.String(), "$1\r\n1\r\n+OK\r\n"; replies != expected || !closing.isClosed {

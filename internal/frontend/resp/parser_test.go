@@ -65,7 +65,7 @@ func FuzzConnection(f *testing.F) {
 			node.Put("hit", "h")
 			node.SetInterceptor(interceptByKey)
 			socket := &memoryStream{input: input, readBytes: readBytes}
-			serveToEnd(t, Options{Node: node, Budget: frontend.NewBufferBudget(2 << 20)}, socket)
+			serveToEnd(t, Options{Node: node, BufferLimit: frontend.NewBufferLimit(2 << 20)}, socket)
 			client := &testClient{t: t, reader: bufio.NewReader(&socket.output)}
 			for ; socket.output.Len()+client.reader.Buffered() > 0; replyCounts[index]++ {
 				client.readReply()

@@ -26,10 +26,10 @@ type pipeline struct {
 	// backpressureCount is how many replies must be sent before another command is executed.
 	backpressureCount int
 	// reloadedAt is when dropped values were last read again. The operations behind those waited for the client.
-	reloadedAt clock.Instant
-	nodeClock  nodeClock
-	overdue    overdueWindow
-	backlog    frontend.Backlog
+	reloadedAt   clock.Instant
+	nodeClock    nodeClock
+	overdue      overdueWindow
+	pendingQueue frontend.InputQueue
 }
 
 func (p *pipeline) isEmpty() bool { return p.replies.head == nil }
@@ -57,7 +57,7 @@ func (p *pipeline) startReply(r *reply, lookup *localLookup) {
 		o := &r.operations[index]
 		p.startTimeout(o, lookup.receivedAt)
 		o.request.Session, o.startNodeTime = &p.session, nodeTime
-		o.request.IsFailover, o.request.BacklogStartedAt = p.isFailover, p.backlog.GetStart()
+		o.request.IsFailover, o.request.QueueStartedAt = p.isFailover, p.pendingQueue.GetStart()
 		switch {
 		case len(p.deferred) > 0 || o.canReadLocal() && lookup.isExhausted():
 			p.deferred = append(p.deferred, o)

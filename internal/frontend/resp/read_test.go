@@ -80,7 +80,7 @@ func newRepeatingConnection(pipeline string) (multiplex.Handler, *memoryStream) 
 
 func connectRepeating(node frontend.Node, pipeline string) (multiplex.Handler, *memoryStream) {
 	stream := &memoryStream{input: []byte(pipeline), readBytes: len(pipeline), isRepeating: true}
-	return NewServer(Options{Node: node, Budget: frontend.NewBufferBudget(defaultBudgetBytes)}).NewHandler(stream), stream
+	return NewServer(Options{Node: node, BufferLimit: frontend.NewBufferLimit(defaultLimitBytes)}).NewHandler(stream), stream
 }
 
 // closeObserver calls onClose before the connection releases all its memory.
@@ -142,7 +142,7 @@ func TestPipelineOfLargeValuesSharesWrites(t *testing.T) {
 	node := frontendtest.NewNode(wire.Member{})
 	node.Put("k", value)
 	socket := &memoryStream{input: []byte(strings.Repeat("GET k\r\n", commandCount)), readBytes: inlineBufferBytes}
-	serveToEnd(t, Options{Node: node, Budget: frontend.NewBufferBudget(defaultBudgetBytes)}, socket)
+	serveToEnd(t, Options{Node: node, BufferLimit: frontend.NewBufferLimit(defaultLimitBytes)}, socket)
 	if expected := bytes.Repeat(appendBulk(nil, value), commandCount); !bytes.Equal(socket.output.Bytes(), expected) {
 		t.Errorf("output has %d bytes, expected %d replies in %d bytes", socket.output.Len(), commandCount, len(expected))
 	}

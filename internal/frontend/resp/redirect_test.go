@@ -34,7 +34,7 @@ func makeShardMap(shardIndex int, owner placement.NodeIndex, nodes ...placement.
 
 func startFirstShard(t *testing.T) (*testClient, *mockShards) {
 	others := new(mockShards)
-	f := startFixture(t, defaultBudgetBytes, func(options *Options) { options.Shard, options.OtherShards = twoShards.GetShard(0), others })
+	f := startFixture(t, defaultLimitBytes, func(options *Options) { options.Shard, options.OtherShards = twoShards.GetShard(0), others })
 	f.node.SetPlacement(makeShardMap(0, 0, placement.Node{Member: f.node.GetMember(), IsAlive: true}))
 	return f.connect(), others
 }
@@ -76,7 +76,7 @@ func TestSlotMapWaitsForOtherShardsOnlyWhileTheyLoad(t *testing.T) {
 
 func TestRefusalsForAShardWithoutNodesAreCounted(t *testing.T) {
 	var readTotal, writeTotal atomic.Int64
-	client := startFixture(t, defaultBudgetBytes, func(options *Options) {
+	client := startFixture(t, defaultLimitBytes, func(options *Options) {
 		options.Shard, options.OtherShards = twoShards.GetShard(0), new(mockShards)
 		options.CountRefusals = func(_ frontend.RefusalCode, readCount, writeCount int) {
 			readTotal.Add(int64(readCount))

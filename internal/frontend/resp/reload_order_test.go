@@ -20,14 +20,14 @@ func TestRefusedReloadKeepsEarlierVersion(t *testing.T) {
 		"at shutdown": {7 * keyspace.MaxValueBytes / 4, func(f *fixture) { f.takeExpected("read k"); f.cancel() }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, smallestBudgetBytes, func(options *Options) { options.DrainTimeout = time.Millisecond })
+			f := startFixture(t, smallestLimitBytes, func(options *Options) { options.DrainTimeout = time.Millisecond })
 			f.node.SetHolding(true)
 			client := f.connect()
-			otherClientsBytes := int(smallestBudgetBytes - f.budget.GetUsedBytes() - test.freeBytes)
-			if !f.budget.Reserve(otherClientsBytes) {
+			otherClientsBytes := int(smallestLimitBytes - f.bufferLimit.GetUsedBytes() - test.freeBytes)
+			if !f.bufferLimit.Reserve(otherClientsBytes) {
 				t.Fatalf("Reserve(%d) failed", otherClientsBytes)
 			}
-			defer f.budget.Release(otherClientsBytes)
+			defer f.bufferLimit.Release(otherClientsBytes)
 			client.send("STRLEN k", "GET k", "STRLEN k", "GET marker")
 			requests := f.takeExpected("read k, read k, read k, read marker")
 			requests[2].Done(makeResult(7, "old"))

@@ -10,7 +10,7 @@ import (
 )
 
 func TestWaitForAnEarlierCommandIsNoQueueDelay(t *testing.T) {
-	f := startFixture(t, defaultBudgetBytes)
+	f := startFixture(t, defaultLimitBytes)
 	f.node.SetHolding(true)
 	client := f.connect()
 	client.send("SET k v", "GET k")
@@ -26,8 +26,8 @@ func TestWaitForAnEarlierCommandIsNoQueueDelay(t *testing.T) {
 	client.expect("+OK", "nil")
 }
 
-func TestWriteBehindReadsHasTheirBacklogsStart(t *testing.T) {
-	f, keys := startFixture(t, smallestBudgetBytes), makeKeys(4000)
+func TestWriteBehindReadsHasTheirQueuesStart(t *testing.T) {
+	f, keys := startFixture(t, smallestLimitBytes), makeKeys(4000)
 	client := f.connect()
 	f.node.SetHolding(true)
 	client.sendRaw("GET " + strings.Join(keys, "\r\nGET ") + "\r\nSET k v\r\n")
@@ -38,8 +38,8 @@ func TestWriteBehindReadsHasTheirBacklogsStart(t *testing.T) {
 		f.node.TakeHeld(t, 1)[0].Done(frontend.Result{Status: frontend.StatusOK})
 	}
 	write := f.node.TakeHeld(t, 1)[0]
-	if write.BacklogStartedAt == 0 || write.BacklogStartedAt >= releasedAt || write.ReceivedAt < releasedAt {
-		t.Errorf("BacklogStartedAt = %v and ReceivedAt = %v, expected one on each side of %v", write.BacklogStartedAt, write.ReceivedAt, releasedAt)
+	if write.QueueStartedAt == 0 || write.QueueStartedAt >= releasedAt || write.ReceivedAt < releasedAt {
+		t.Errorf("BacklogStartedAt = %v and ReceivedAt = %v, expected one on each side of %v", write.QueueStartedAt, write.ReceivedAt, releasedAt)
 	}
 	write.Done(frontend.Result{Status: frontend.StatusOK})
 	for range len(keys) + 1 {
@@ -48,7 +48,7 @@ func TestWriteBehindReadsHasTheirBacklogsStart(t *testing.T) {
 	waitUntil(t, "a write starts a new backlog", func() bool {
 		client.send("SET k v")
 		write := f.node.TakeHeld(t, 1)[0]
-		isNew := write.BacklogStartedAt > releasedAt
+		isNew := write.QueueStartedAt > releasedAt
 		write.Done(frontend.Result{Status: frontend.StatusOK})
 		client.expect("+OK")
 		return isNew

@@ -12,7 +12,7 @@ func (c *connection) reserveMemory(size int) reservation {
 		return reservationBlocked
 	case !c.pipeline.isEmpty():
 		return reservationGranted
-	case account.GetUsedBytes()-len(c.input.backlog)*backlogChunkBytes+size > c.memory.getMaxBytes():
+	case account.GetUsedBytes()-len(c.input.pendingQueue)*queueChunkBytes+size > c.memory.getMaxBytes():
 		return reservationTooLarge
 	}
 	return c.memory.reserveRequired(account, size)

@@ -2,7 +2,7 @@
 //
 // It enforces I5 in reply order: on one connection, no reply for a key has a
 // lower version than an earlier reply for that key. All its memory is reserved
-// in a frontend.BufferBudget.
+// in a frontend.BufferLimit.
 //
 // A connection has no goroutine. A few loops (loop.go) run it in turns (connection.go): it takes
 // commands from its input, answers hits straight into its output, and keeps all else in its
@@ -39,12 +39,12 @@ const (
 	acceptRetryDelay    = 50 * time.Millisecond
 )
 
-// Options configure a Server. Node and Budget are required.
+// Options configure a Server. Node and BufferLimit are required.
 type Options struct {
-	Node       frontend.Node
-	Budget     *frontend.BufferBudget
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Node        frontend.Node
+	BufferLimit *frontend.BufferLimit
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
 	// Authenticator checks credentials. If it is nil, every client may read and write.
 	Authenticator *auth.Authenticator
 	// AuthenticationTimeout closes a connection that needs a credential and has
@@ -95,7 +95,7 @@ type Server struct {
 	authenticationFailures      prometheus.Counter
 }
 
-// NewServer returns a server, and reserves its workspaces in options.Budget.
+// NewServer returns a server, and reserves its workspaces in options.BufferLimit.
 func NewServer(options Options) *Server {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
@@ -119,19 +119,19 @@ func NewServer(options Options) *Server {
 		options.Shedder = new(flow.Shedder)
 	}
 	if options.Connections == nil {
-		options.Connections = quota.NewConnectionTable(options.Budget, math.MaxInt)
+		options.Connections = quota.NewConnectionTable(options.BufferLimit, math.MaxInt)
 	}
-	limitBytes := options.Budget.GetLimitBytes()
+	limitBytes := options.BufferLimit.GetLimitBytes()
 	loopCount := max(1, min(runtime.GOMAXPROCS(0), int(limitBytes/8/loopBytes)))
 	loopOutputBytes := min(max(int(limitBytes)/32/loopCount, maxPooledBytes), maxOutputBytes)
-	if fixedBytes := loopCount * (loopBytes + loopOutputBytes); !options.Budget.ForConnections().Reserve(fixedBytes) {
+	if fixedBytes := loopCount * (loopBytes + loopOutputBytes); !options.BufferLimit.ForConnections().Reserve(fixedBytes) {
 		panic(fmt.Sprintf("resp: Budget of %d bytes cannot hold the %d bytes of its loops", limitBytes, fixedBytes))
 	}
 	factory := promauto.With(options.Registerer)
 	s := &Server{
 		options: options, startedAt: time.Now(),
 		loopCount: loopCount, loopOutputBytes: loopOutputBytes,
-		port: quota.Port{Table: options.Connections, MaxBytes: int(options.Budget.GetAvailableConnectionBytes()), MinIdleTime: minEvictionIdleTime},
+		port: quota.Port{Table: options.Connections, MaxBytes: int(options.BufferLimit.GetAvailableConnectionBytes()), MinIdleTime: minEvictionIdleTime},
 		commandCounter: factory.NewCounter(prometheus.CounterOpts{
 			Name: "lodestar_resp_commands_total", Help: "RESP commands received.",
 		}),

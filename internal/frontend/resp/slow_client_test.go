@@ -20,7 +20,7 @@ const (
 func TestSlowSenderIsNotClosed(t *testing.T) {
 	testsize.SkipIfShort(t)
 	t.Parallel()
-	client := startFixture(t, defaultBudgetBytes, func(options *Options) { options.StallTimeout = slowClientTimeout }).connect()
+	client := startFixture(t, defaultLimitBytes, func(options *Options) { options.StallTimeout = slowClientTimeout }).connect()
 	for part := range slices.Chunk([]byte(encodeCommand("SET", "k", largestValue[:slowStepCount*frontend.MinProgressBytes])), frontend.MinProgressBytes) {
 		client.sendRaw(string(part))
 		time.Sleep(slowStepDuration)
@@ -32,7 +32,7 @@ func TestSlowReaderIsNotClosed(t *testing.T) {
 	testsize.SkipIfShort(t)
 	t.Parallel()
 	const readCount, partBytes = 20, 32 << 10
-	f := startFixture(t, defaultBudgetBytes, func(options *Options) { options.StallTimeout = slowClientTimeout })
+	f := startFixture(t, defaultLimitBytes, func(options *Options) { options.StallTimeout = slowClientTimeout })
 	f.node.Put("k", largestValue)
 	client := f.connect()
 	client.send(append(slices.Repeat([]string{"GET k"}, readCount), "QUIT")...)

@@ -43,7 +43,7 @@ func TestRepliesDoNotDependOnInputSplits(t *testing.T) {
 			node := frontendtest.NewNode(wire.Member{})
 			node.Put("price", "2000")
 			node.Put("other", "1")
-			shared := newLoop(NewServer(Options{Node: node, Budget: frontend.NewBufferBudget(defaultBudgetBytes)}))
+			shared := newLoop(NewServer(Options{Node: node, BufferLimit: frontend.NewBufferLimit(defaultLimitBytes)}))
 			slot := shared.server.admitConnection(0)
 			return func(stream multiplex.Stream) multiplex.Handler { return newConnection(shared, stream, slot) }, shared.finishRound
 		},

@@ -13,7 +13,7 @@ import (
 func TestGoRedis(t *testing.T) {
 	for _, protocol := range []int{2, 3} {
 		t.Run(fmt.Sprint("standalone/RESP", protocol), func(t *testing.T) {
-			f := startFixture(t, defaultBudgetBytes)
+			f := startFixture(t, defaultLimitBytes)
 			f.node.SetInterceptor(interceptByKey)
 			exerciseGoRedis(t, redis.NewClient(&redis.Options{Addr: f.address, Protocol: protocol}))
 		})

@@ -95,7 +95,7 @@ func (c *connection) queueInTransaction(definition *command, arguments [][]byte,
 		c.transaction.replies.push(r)
 		c.transaction.reservedBytes += r.reservedBytes
 		// An open transaction holds its memory for as long as the client likes.
-		if limitBytes := int(c.memory.reads.Budget.GetLimitBytes() / 4); c.transaction.reservedBytes > limitBytes {
+		if limitBytes := int(c.memory.reads.BufferLimit.GetLimitBytes() / 4); c.transaction.reservedBytes > limitBytes {
 			err := &keyspace.LimitError{Quantity: "transaction memory in bytes", Size: c.transaction.reservedBytes, Limit: limitBytes}
 			return c.rejectCommand(size, appendErrorf(nil, "ERR %v; send the reads in a plain pipeline", err))
 		}

@@ -39,7 +39,7 @@ func TestLargeValuesDoNotMonopolizeLoop(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			node, stream := frontendtest.NewNode(wire.Member{}), &memoryStream{input: []byte(strings.Join(test.commands, "\n") + "\n"), readBytes: loopReadBytes}
 			node.Put("k", largestValue)
-			c := NewServer(Options{Node: node, Budget: frontend.NewBufferBudget(defaultBudgetBytes)}).NewHandler(stream).(soleConnection)
+			c := NewServer(Options{Node: node, BufferLimit: frontend.NewBufferLimit(defaultLimitBytes)}).NewHandler(stream).(soleConnection)
 			for _, w := range []*workspace{c.loop.workspace, c.loop.groupWorkspace} {
 				w.lookup.reader = notifyingReader{node.NewLocalReader(), func() {
 					if w.lookup.copiedBytes >= maxCopiedBytes {

@@ -66,7 +66,7 @@ func TestReadBehindAWriteThatNeverReturnsAStateIsAnsweredAtItsRetry(t *testing.T
 		"invalid":     {frontend.Result{Status: frontend.StatusInvalid, Reason: "rejected"}, "-ERR rejected"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, defaultBudgetBytes)
+			f := startFixture(t, defaultLimitBytes)
 			f.node.SetReturnsState(true)
 			f.node.Put("b:1", "stored")
 			f.node.SetInterceptor(func(request *frontend.Request) (frontend.Result, bool) {
@@ -114,7 +114,7 @@ func TestKeysWithoutAStateShareRoundTrips(t *testing.T) {
 }
 
 func TestReadsBetweenRefusedWritesAreAnswered(t *testing.T) {
-	f := startFixture(t, defaultBudgetBytes)
+	f := startFixture(t, defaultLimitBytes)
 	f.node.Put("a", "old a")
 	f.node.Put("b", "old b")
 	f.node.SetInterceptor(func(request *frontend.Request) (frontend.Result, bool) {

@@ -29,7 +29,7 @@ type Guard struct {
 	requestTimeout time.Duration
 
 	mutex sync.Mutex // guards the fields below
-	// A write whose backlog started before bufferedUntil may have been in a socket's buffer throughout a pause of this process.
+	// A write whose queue started before bufferedUntil may have been in a socket's buffer throughout a pause of this process.
 	advancedAt, bufferedUntil clock.Instant
 	// unknownUntil holds the latest time at which the origin may accept a session's unknown write.
 	unknownUntil map[*frontend.Session]clock.Instant
@@ -40,7 +40,7 @@ func (g *Guard) CheckWrite(now clock.Instant, request *frontend.Request) *fronte
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	switch g.detectPause(now); {
-	case cmp.Or(request.BacklogStartedAt, now) < g.bufferedUntil:
+	case cmp.Or(request.QueueStartedAt, now) < g.bufferedUntil:
 		return &pausedRefusal
 	case now < g.unknownUntil[request.Session]:
 		return &unknownPredecessorRefusal

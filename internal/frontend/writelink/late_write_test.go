@@ -81,7 +81,7 @@ func TestHoldNeedsNoPendingWrite(t *testing.T) {
 	}
 }
 
-func TestWriteWhoseBacklogSpansAPauseIsRefused(t *testing.T) {
+func TestWriteWhoseQueueSpansAPauseIsRefused(t *testing.T) {
 	f := startFixture(t)
 	f.client.Pause()
 	f.world.Run(time.Minute)
@@ -90,7 +90,7 @@ func TestWriteWhoseBacklogSpansAPauseIsRefused(t *testing.T) {
 	f.world.Run(3 * time.Second)
 	f.client.Do(func() {
 		for key, startedAt := range []clock.Instant{resumedAt.Add(-time.Minute), resumedAt, resumedAt.Add(2 * time.Second)} {
-			f.writer.StartWrite(&frontend.Request{Operation: frontend.OperationSet, Key: []byte{'a' + byte(key)}, BacklogStartedAt: startedAt}, f.client.Now().Add(time.Second))
+			f.writer.StartWrite(&frontend.Request{Operation: frontend.OperationSet, Key: []byte{'a' + byte(key)}, QueueStartedAt: startedAt}, f.client.Now().Add(time.Second))
 		}
 	})
 	f.world.Run(100 * time.Millisecond)

@@ -147,8 +147,8 @@ func TestEarliestTimerWakesHandler(t *testing.T) {
 	})
 }
 
-// runBacklogs gives streamCount streams turnCount bytes each. A turn reads one, takes a whole round, and calls observe.
-func runBacklogs(t *testing.T, streamCount, turnCount int, observe func(queueDelay time.Duration)) {
+// runQueues gives streamCount streams turnCount bytes each. A turn reads one, takes a whole round, and calls observe.
+func runQueues(t *testing.T, streamCount, turnCount int, observe func(queueDelay time.Duration)) {
 	l := startLoop(t)
 	var finished sync.WaitGroup
 	for range streamCount {
@@ -172,7 +172,7 @@ func runBacklogs(t *testing.T, streamCount, turnCount int, observe func(queueDel
 func TestQueueDelayCountsTheSocketBufferButNotABulkPipeline(t *testing.T) {
 	for streamCount, expectsQueue := range map[int]bool{maxBulkStreamCount: false, 4: true} {
 		var maxDelay time.Duration
-		runBacklogs(t, streamCount, 120, func(delay time.Duration) { maxDelay = max(maxDelay, delay) })
+		runQueues(t, streamCount, 120, func(delay time.Duration) { maxDelay = max(maxDelay, delay) })
 		if hasQueue := maxDelay > flow.MaxQueueDelay; hasQueue != expectsQueue {
 			t.Errorf("%d streams: longest delay = %v, expected that it exceeds %v: %v", streamCount, maxDelay, flow.MaxQueueDelay, expectsQueue)
 		}
@@ -222,7 +222,7 @@ func TestSaturatedLoopDoesNotStarveOtherSockets(t *testing.T) {
 		}
 	}()
 	const roundCount = 200
-	runBacklogs(t, 1, roundCount, func(time.Duration) { _, _ = sender.Write([]byte{0}) })
+	runQueues(t, 1, roundCount, func(time.Duration) { _, _ = sender.Write([]byte{0}) })
 	if readCount.Load() < roundCount/2 {
 		t.Errorf("the other socket was read %d times in %d rounds, expected about once per round", readCount.Load(), roundCount)
 	}

@@ -34,7 +34,7 @@ type Stream interface {
 	// GetUnsentBytes may fall between any two calls, also within one turn.
 	GetUnsentBytes() int
 	// GetQueueDelay returns how long the input that Read would return has waited, in the
-	// socket's buffer and for the loop. Behind earlier input, it is the age of the backlog.
+	// socket's buffer and for the loop. Behind earlier input, it is the age of the queue.
 	GetQueueDelay() time.Duration
 
 	// Wake runs the handler ahead of those that have new input. Calls are coalesced.
@@ -97,7 +97,7 @@ func (s *stream) Read(destination []byte) (size int, err error) {
 	size, err = s.socket.read(destination)
 	if size == len(destination) || err != nil {
 		s.isReadable.Store(true)
-		s.advanceBacklog(size)
+		s.advanceQueue(size)
 		s.loop.queueForInput(s, s.waitingSince)
 	} else {
 		s.waitingSince, s.markedBytes = s.loop.clock.elapsed, 0
@@ -105,8 +105,8 @@ func (s *stream) Read(destination []byte) (size int, err error) {
 	return size, err
 }
 
-// advanceBacklog follows a read of size bytes that may have left input.
-func (s *stream) advanceBacklog(size int) {
+// advanceQueue follows a read of size bytes that may have left input.
+func (s *stream) advanceQueue(size int) {
 	s.markedBytes -= size
 	if s.markedBytes <= 0 {
 		s.waitingSince = max(s.waitingSince, s.markedAt)

@@ -3,7 +3,7 @@ package routing
 import "time"
 
 const (
-	// A sender's budget is one message per nearMessageSpacing, and one per nearLinkSpacing for each link in use.
+	// A sender's limit is one message per nearMessageSpacing, and one per nearLinkSpacing for each link in use.
 	nearMessageSpacing = 100 * time.Microsecond
 	nearLinkSpacing    = time.Millisecond
 	minNearInterval    = 3 * time.Millisecond

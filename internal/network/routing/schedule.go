@@ -39,9 +39,9 @@ type Batch struct {
 	demandedIn, urgentIn uint32
 }
 
-// Schedule decides when links send. Its budget is charged with the messages that sending at
+// Schedule decides when links send. Its message limit is charged with the messages that sending at
 // once would take, whether or not they are sent. A light load therefore never waits, and a
-// heavy one stays in rounds at far below the budget. Each turn that uses it ends with Send.
+// heavy one stays in rounds at far below the limit. Each turn that uses it ends with Send.
 type Schedule struct {
 	Pace Pace
 	// MaxPoolSize, unless 0, is the most calls that can count as a fixed pool of callers.
@@ -51,10 +51,10 @@ type Schedule struct {
 	requested, delayed []*Batch
 	roundAt            clock.Instant
 	turn               uint32
-	// backlog is the time that the budget needs, from chargedAt, to cover the demand.
-	backlog    time.Duration
-	chargedAt  clock.Instant
-	callerPeak peakTracker
+	// pendingQueue is the time that the limit needs, from chargedAt, to cover the demand.
+	pendingQueue time.Duration
+	chargedAt    clock.Instant
+	callerPeak   peakTracker
 }
 
 // Request has b examined at the end of the turn.
@@ -81,15 +81,15 @@ func (s *Schedule) RecordDemand(now clock.Instant, b *Batch) {
 
 // ChargeMessages is RecordDemand for a caller that counts each link once per turn by itself.
 func (s *Schedule) ChargeMessages(now clock.Instant, count int) {
-	s.backlog = min(s.getBacklog(now)+s.Pace.MessageSpacing*time.Duration(count), 2*messageBurst)
+	s.pendingQueue = min(s.getQueue(now)+s.Pace.MessageSpacing*time.Duration(count), 2*messageBurst)
 	s.chargedAt = now
 }
 
-// IsBudgetExceeded reports whether messages must wait for a round.
-func (s *Schedule) IsBudgetExceeded(now clock.Instant) bool { return s.getBacklog(now) > messageBurst }
+// IsLimitExceeded reports whether messages must wait for a round.
+func (s *Schedule) IsLimitExceeded(now clock.Instant) bool { return s.getQueue(now) > messageBurst }
 
-func (s *Schedule) getBacklog(now clock.Instant) time.Duration {
-	return max(s.backlog-now.Sub(s.chargedAt).Abs(), 0)
+func (s *Schedule) getQueue(now clock.Instant) time.Duration {
+	return max(s.pendingQueue-now.Sub(s.chargedAt).Abs(), 0)
 }
 
 // RecordCall follows the start of a call. It ends the wait for further callers once all have called, and reports whether they have.
@@ -136,7 +136,7 @@ func (s *Schedule) canSendEarly(now clock.Instant, b *Batch, callerCount int) bo
 	switch output := b.Sender.GetOutput(); {
 	case output == OutputNone:
 		return false
-	case output == OutputFull || b.urgentIn == s.turn || !s.IsBudgetExceeded(now):
+	case output == OutputFull || b.urgentIn == s.turn || !s.IsLimitExceeded(now):
 		return true
 	default:
 		return output == OutputAwaited && s.haveAllCalled(callerCount)

@@ -59,8 +59,8 @@ type LinkCallbacks struct {
 	OnConnect    func()
 	OnMessage    func(wire.Message)
 	OnDisconnect func()
-	// ReceiveBudget, unless nil, bounds the memory of the messages on their way to OnMessage.
-	ReceiveBudget *ReceiveBudget
+	// ReceiveLimit, unless nil, bounds the memory of the messages on their way to OnMessage.
+	ReceiveLimit *ReceiveLimit
 }
 
 // Link drives a routing.Link over an Env: it keeps one connection to an address open. Pings

@@ -23,9 +23,9 @@ type inputBatch struct {
 // socketReader passes the input of a socket to its handler.
 type socketReader struct {
 	*socket
-	batch  *inputBatch
-	stream net.Conn
-	budget *ReceiveBudget
+	batch       *inputBatch
+	stream      net.Conn
+	bufferLimit *ReceiveLimit
 	// buffer grows up to maxOwnedBufferBytes.
 	buffer []byte
 	// largeTurn is the turn of the last large frame. The next frame is read and decrypted
@@ -37,7 +37,7 @@ func (s *socket) readFrames(stream net.Conn) error {
 	r := socketReader{socket: s, batch: new(inputBatch), stream: stream, buffer: make([]byte, minReadBufferBytes)}
 	defer r.largeTurn.Wait()
 	if link, isLink := s.handler.(*Link); isLink {
-		r.budget = link.callbacks.ReceiveBudget
+		r.bufferLimit = link.callbacks.ReceiveLimit
 	}
 	preamble := r.buffer[:len(wire.Preamble)]
 	if _, err := io.ReadFull(stream, preamble); err != nil {
@@ -99,10 +99,10 @@ func (r *socketReader) runTurn() {
 }
 
 // readLargeFrame reads the frame that starts with prefix into a shared buffer, and hands it to another
-// goroutine. It reads no further, so no buffer is held during a wait for the budget.
+// goroutine. It reads no further, so no buffer is held during a wait for the limit.
 func (r *socketReader) readLargeFrame(prefix []byte, frameBytes int) error {
 	maxBufferBytes := frameBytes + frameBytes/4
-	releaseBytes, err := r.budget.reserveBytes(r.ctx, maxBufferBytes)
+	releaseBytes, err := r.bufferLimit.reserveBytes(r.ctx, maxBufferBytes)
 	if err != nil {
 		return err
 	}

@@ -46,8 +46,8 @@ type Options struct {
 	MaxHandshakeCount int
 	// PlaintextReply is sent to a client that does not speak TLS.
 	PlaintextReply string
-	// HasBufferBudget keeps each connection within GetTLSBytes: it batches no writes, and its reads end with their record.
-	HasBufferBudget bool
+	// HasBufferLimit keeps each connection within GetTLSBytes: it batches no writes, and its reads end with their record.
+	HasBufferLimit bool
 }
 
 // Listener is a net.Listener. With TLS, Accept returns a *TLSConn.
@@ -113,7 +113,7 @@ func (l *Listener) secureSocket(s *socket) {
 	ctx, cancel := context.WithTimeout(l.ctx, l.options.HandshakeTimeout)
 	defer cancel()
 	s.isInHandshake = true
-	conn, err := l.options.Handshaker.performHandshake(ctx, &recordStream{Conn: s, hasBufferBudget: l.options.HasBufferBudget}, l.options.GetTLSConfig(), tls.Server)
+	conn, err := l.options.Handshaker.performHandshake(ctx, &recordStream{Conn: s, hasBufferLimit: l.options.HasBufferLimit}, l.options.GetTLSConfig(), tls.Server)
 	s.isInHandshake = false
 	defer l.removeHandshake(s) // The limit also bounds the connections that await Accept.
 	if header, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext && header.Conn != nil {

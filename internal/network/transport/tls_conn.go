@@ -32,7 +32,7 @@ type TLSConn struct {
 func (c *TLSConn) Write(data []byte) (writtenBytes int, err error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	if len(data) <= maxRecordBytes || c.records.hasBufferBudget {
+	if len(data) <= maxRecordBytes || c.records.hasBufferLimit {
 		return c.Conn.Write(data)
 	}
 	batch := batchPool.Get().(*[]byte)
@@ -62,9 +62,9 @@ type recordStream struct {
 	net.Conn
 	// handshake is nil once the handshake has ended.
 	handshake *handshake
-	// hasBufferBudget is Options.HasBufferBudget of an accepted connection.
-	hasBufferBudget bool
-	cursor          recordCursor
+	// hasBufferLimit is Options.HasBufferLimit of an accepted connection.
+	hasBufferLimit bool
+	cursor         recordCursor
 
 	// mutex orders a batch and the alerts that a concurrent Read or Close sends.
 	mutex sync.Mutex
@@ -103,9 +103,9 @@ func (s *recordStream) Read(destination []byte) (int, error) {
 	return size, err
 }
 
-// readRecords takes more system calls for a connection whose memory has a budget, to keep its input buffer small.
+// readRecords takes more system calls for a connection whose memory has a limit, to keep its input buffer small.
 func (s *recordStream) readRecords(destination []byte) (int, error) {
-	if s.hasBufferBudget {
+	if s.hasBufferLimit {
 		destination = destination[:min(len(destination), s.cursor.getReadLimit())]
 	}
 	size, err := s.Conn.Read(destination)

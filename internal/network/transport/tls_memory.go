@@ -10,7 +10,7 @@ const (
 	maxInputBufferBytes = 2 * maxRecordBytes
 )
 
-// GetTLSBytes returns the most memory that TLS takes for a connection of a listener with HasBufferBudget. It is 0 without TLS.
+// GetTLSBytes returns the most memory that TLS takes for a connection of a listener with HasBufferLimit. It is 0 without TLS.
 func GetTLSBytes(conn net.Conn) int {
 	if _, isTLS := conn.(*TLSConn); isTLS {
 		return tlsStateBytes + maxInputBufferBytes

@@ -18,7 +18,7 @@ func TestInputBufferStaysWithinItsReservation(t *testing.T) {
 	requireNoError(t, err)
 	listener := NewListener(tcp, Options{
 		MaxConnectionCount: 100, OnDrop: func(string, net.Addr, error) {}, GetTLSConfig: func() *tls.Config { return serverConfig },
-		Handshaker: NewHandshaker(), HandshakeTimeout: time.Minute, MaxHandshakeCount: 100, HasBufferBudget: true,
+		Handshaker: NewHandshaker(), HandshakeTimeout: time.Minute, MaxHandshakeCount: 100, HasBufferLimit: true,
 	})
 	defer listener.Close()
 	for seed := range uint64(100) {

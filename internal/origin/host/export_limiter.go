@@ -9,8 +9,8 @@ import (
 	"example.com/lodestar/internal/origin/scanner"
 )
 
-// exportLenderTimeout is how long an export waits while no admission server is connected.
-const exportLenderTimeout = time.Minute
+// exportProviderTimeout is how long an export waits while no admission server is connected.
+const exportProviderTimeout = time.Minute
 
 // ExportLimiter supplies the permits for the rows of one export (I6). It is used outside the turns, and calls may overlap.
 type ExportLimiter struct {
@@ -31,14 +31,14 @@ func (h *Host) NewExportLimiter(rowsPerSecond int) *ExportLimiter {
 // AwaitPermits waits for the permits of 1 to maxRowCount rows and of overhead, as in scanner.PageSize. The caller calls returnPermits once, after the reads.
 func (l *ExportLimiter) AwaitPermits(ctx context.Context, maxRowCount, overhead int) (permitCount int, returnPermits func(), _ error) {
 	env, size := l.host.env, scanner.PageSize{RowsPerSecond: l.rowsPerSecond, MaxRowCount: maxRowCount, Overhead: overhead}
-	for lenderSeenAt := time.Now(); time.Since(lenderSeenAt) < exportLenderTimeout; {
+	for providerSeenAt := time.Now(); time.Since(providerSeenAt) < exportProviderTimeout; {
 		var returnInTurn func()
 		env.Do(func() {
 			permitCount, returnInTurn = l.limiter.TakePermits(env.Now(), size)
 			l.rowCount += int64(max(permitCount-overhead, 0))
 			l.limiter.RequestPermits(size)
-			if l.host.HasLender() {
-				lenderSeenAt = time.Now()
+			if l.host.HasPermitProvider() {
+				providerSeenAt = time.Now()
 			}
 		})
 		if permitCount > 0 {
@@ -48,5 +48,5 @@ func (l *ExportLimiter) AwaitPermits(ctx context.Context, maxRowCount, overhead 
 			return 0, nil, err
 		}
 	}
-	return 0, nil, fmt.Errorf("%w: its rows need permits of the budget, and no admission server was connected for %v", ErrUnavailable, exportLenderTimeout)
+	return 0, nil, fmt.Errorf("%w: its rows need permits of the budget, and no admission server was connected for %v", ErrUnavailable, exportProviderTimeout)
 }

@@ -22,8 +22,8 @@ const (
 type Permits interface {
 	// GetBudget returns the number of all permits.
 	GetBudget() int
-	// BorrowPermits asks for permits until count are available. It gets minCount even if only one server lends any.
-	BorrowPermits(minCount, count int)
+	// AcquirePermits asks for permits until count are available. It gets minCount even if only one server lends any.
+	AcquirePermits(minCount, count int)
 	// UsePermits counts a read for each available permit, up to maxCount, unless fewer than minCount
 	// are available. The caller calls returnPermits once, after the reads.
 	UsePermits(minCount, maxCount int) (usedCount int, returnPermits func())
@@ -77,7 +77,7 @@ func (s *Scanner) NewLimiter() *Limiter {
 func (l *Limiter) RequestPermits(size PageSize) {
 	budget := l.permits.GetBudget()
 	minCount, fullCount := size.countPermits(budget)
-	l.permits.BorrowPermits(minCount, max(min(fullCount, budget/maxBorrowedDivisor), minCount))
+	l.permits.AcquirePermits(minCount, max(min(fullCount, budget/maxBorrowedDivisor), minCount))
 }
 
 // TakePermits returns the number of rows that may be read now, which includes the overhead.

@@ -32,8 +32,8 @@ func TestPagePermitsCoverTheOverhead(t *testing.T) {
 // scarcePermits lends only what the test adds to availableCount.
 type scarcePermits struct{ availableCount int }
 
-func (*scarcePermits) GetBudget() int         { return 1000 }
-func (*scarcePermits) BorrowPermits(_, _ int) {}
+func (*scarcePermits) GetBudget() int          { return 1000 }
+func (*scarcePermits) AcquirePermits(_, _ int) {}
 
 func (p *scarcePermits) UsePermits(minCount, maxCount int) (usedCount int, returnPermits func()) {
 	if p.availableCount >= minCount {

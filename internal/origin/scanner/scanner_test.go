@@ -57,7 +57,7 @@ func (o *testOrigin) restart() {
 
 func (*testOrigin) CheckReady() error                     { return nil }
 func (*testOrigin) GetBudget() int                        { return 40_000 }
-func (*testOrigin) BorrowPermits(_, _ int)                {}
+func (*testOrigin) AcquirePermits(_, _ int)               {}
 func (*testOrigin) UsePermits(_, count int) (int, func()) { return count, func() {} }
 func (*testOrigin) EstimateRows(string) (uint64, error)   { return testRowCount, nil }
 func (o *testOrigin) GetSequenced() keyspace.Index        { return o.sequenced }

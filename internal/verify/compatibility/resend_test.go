@@ -51,7 +51,7 @@ func startFaultyServer(t *testing.T, isHanging bool) *faultyServer {
 		}
 		return frontend.Result{}, false
 	})
-	server := resp.NewServer(resp.Options{Node: s.node, Budget: frontend.NewBufferBudget(4 << 20), Logger: slog.New(slog.DiscardHandler)})
+	server := resp.NewServer(resp.Options{Node: s.node, BufferLimit: frontend.NewBufferLimit(4 << 20), Logger: slog.New(slog.DiscardHandler)})
 	ctx, stop := context.WithCancel(context.WithoutCancel(t.Context()))
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = server.Serve(ctx, s) })

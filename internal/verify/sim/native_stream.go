@@ -22,7 +22,7 @@ const nativeBudgetBytes = 64 << 20
 func (n *server) serve(node frontend.Node, shedder *flow.Shedder) *native.Server {
 	node = observedNode{Node: node, fills: n.fills}
 	n.Node, n.reader = node, node.NewLocalReader()
-	protocol := native.NewServer(node, frontend.NewBufferBudget(nativeBudgetBytes), n.newLogger(n.process.machine))
+	protocol := native.NewServer(node, frontend.NewBufferLimit(nativeBudgetBytes), n.newLogger(n.process.machine))
 	protocol.Shedder, protocol.ReadClock = shedder, n.process.Now
 	for index := range n.Regions {
 		protocol.Regions = append(protocol.Regions, fmt.Sprint("r", index))

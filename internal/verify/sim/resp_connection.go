@@ -79,7 +79,7 @@ func openRESPConnection(n *server) *respConnection {
 		node: n, reader: n.NewLocalReader(), id: n.recorder.connectionCount,
 		yielded: make(chan func()), resumed: make(chan struct{}),
 	}
-	handler := resp.NewServer(resp.Options{Node: c, Budget: frontend.NewBufferBudget(respBudgetBytes)}).NewHandler(c)
+	handler := resp.NewServer(resp.Options{Node: c, BufferLimit: frontend.NewBufferLimit(respBudgetBytes)}).NewHandler(c)
 	var running sync.WaitGroup
 	running.Go(func() {
 		for c.waitForTurn() {
@@ -163,7 +163,7 @@ func (c *respConnection) ReadLocal(_ clock.Instant, keys [][]byte, results []fro
 // Submit implements frontend.Node. As in production, it returns after its turn.
 func (c *respConnection) Submit(requests ...*frontend.Request) {
 	for _, request := range requests {
-		request.ReceivedAt, request.ReadyAt, request.BacklogStartedAt = c.receivedAt, 0, 0
+		request.ReceivedAt, request.ReadyAt, request.QueueStartedAt = c.receivedAt, 0, 0
 	}
 	c.yield(func() {
 		c.node.runAfterPause(func() {

@@ -11,15 +11,15 @@ import (
 	"example.com/lodestar/internal/keyspace"
 )
 
-func TestWriteBehindUnreadRepliesHasItsBacklogsStart(t *testing.T) {
+func TestWriteBehindUnreadRepliesHasItsQueuesStart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newFakeNode()
 		node.Put("large", strings.Repeat("v", keyspace.MaxValueBytes))
 		node.SetHolding(true)
-		server, startedAt := newTestServer(node, defaultBudgetBytes), time.Now()
+		server, startedAt := newTestServer(node, defaultLimitBytes), time.Now()
 		server.ReadClock = func() clock.Instant { return clock.Instant(time.Hour + time.Since(startedAt)) }
 		client := connectPipe(t, server)
-		// The second round shows that the first backlog has ended.
+		// The second round shows that the first queue has ended.
 		for range 2 {
 			client.send(encodeRequests(newRead(1, "large")))
 			time.Sleep(time.Second)
@@ -28,8 +28,8 @@ func TestWriteBehindUnreadRepliesHasItsBacklogsStart(t *testing.T) {
 			time.Sleep(3 * time.Second)
 			client.readResults()
 			write := node.TakeHeld(t, 1)[0]
-			if write.BacklogStartedAt != sentAt || write.ReceivedAt == sentAt {
-				t.Errorf("BacklogStartedAt = %v and ReceivedAt = %v, expected %v and a later time", write.BacklogStartedAt, write.ReceivedAt, sentAt)
+			if write.QueueStartedAt != sentAt || write.ReceivedAt == sentAt {
+				t.Errorf("BacklogStartedAt = %v and ReceivedAt = %v, expected %v and a later time", write.QueueStartedAt, write.ReceivedAt, sentAt)
 			}
 			node.Complete(write)
 			client.readResults()

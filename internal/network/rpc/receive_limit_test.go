@@ -21,21 +21,21 @@ const (
 	oneFrameLimitBytes = testValueBytes * 4 / 3
 )
 
-// budgetFixture receives on unbuffered streams, so the bytes that a peer has written are in the receiver's memory.
-type budgetFixture struct {
+// limitFixture receives on unbuffered streams, so the bytes that a peer has written are in the receiver's memory.
+type limitFixture struct {
 	*testing.T
-	budget *ReceiveBudget
+	bufferLimit *ReceiveLimit
 	// halfReadCount frames have been read up to their middle.
 	halfReadCount, deliveredCount, closedCount atomic.Int32
 }
 
 // startPeer sends half of a frame, and the rest in partCount parts with delay before each.
-func (f *budgetFixture) startPeer(valueBytes, partCount int, delay time.Duration) {
+func (f *limitFixture) startPeer(valueBytes, partCount int, delay time.Duration) {
 	local, remote := net.Pipe()
 	loop := NewLoop(func(context.Context, string, string) (net.Conn, error) { return local, nil }, slog.New(slog.DiscardHandler))
 	f.Cleanup(loop.Close)
 	loop.Do(func() {
-		loop.Dial(Address{}, &Link{env: loop, callbacks: LinkCallbacks{ReceiveBudget: f.budget, OnMessage: func(wire.Message) { f.deliveredCount.Add(1) }}})
+		loop.Dial(Address{}, &Link{env: loop, callbacks: LinkCallbacks{ReceiveLimit: f.bufferLimit, OnMessage: func(wire.Message) { f.deliveredCount.Add(1) }}})
 	})
 	data := wire.AppendFrame([]byte(wire.Preamble), &wire.FetchReply{Value: make([]byte, valueBytes)})
 	go func() {
@@ -52,7 +52,7 @@ func (f *budgetFixture) startPeer(valueBytes, partCount int, delay time.Duration
 	synctest.Wait()
 }
 
-func (f *budgetFixture) expectCountsAfter(delay time.Duration, expectedDelivered int32) {
+func (f *limitFixture) expectCountsAfter(delay time.Duration, expectedDelivered int32) {
 	f.Helper()
 	time.Sleep(delay)
 	synctest.Wait()
@@ -61,13 +61,13 @@ func (f *budgetFixture) expectCountsAfter(delay time.Duration, expectedDelivered
 	}
 }
 
-func runWithBudget(t *testing.T, limitBytes int, test func(*budgetFixture)) {
-	synctest.Test(t, func(t *testing.T) { test(&budgetFixture{T: t, budget: NewReceiveBudget(limitBytes)}) })
+func runWithLimit(t *testing.T, limitBytes int, test func(*limitFixture)) {
+	synctest.Test(t, func(t *testing.T) { test(&limitFixture{T: t, bufferLimit: NewReceiveLimit(limitBytes)}) })
 }
 
-func TestLargeFramesOfAllLinksShareOneBudget(t *testing.T) {
+func TestLargeFramesOfAllLinksShareOneLimit(t *testing.T) {
 	const peerCount, expectedFrameCount = 12, 3
-	runWithBudget(t, expectedFrameCount*oneFrameLimitBytes, func(f *budgetFixture) {
+	runWithLimit(t, expectedFrameCount*oneFrameLimitBytes, func(f *limitFixture) {
 		for range peerCount {
 			f.startPeer(testValueBytes, 1, time.Millisecond)
 		}
@@ -83,7 +83,7 @@ func TestLargeFramesOfAllLinksShareOneBudget(t *testing.T) {
 func TestSlowPeersDoNotStallAHealthyLink(t *testing.T) {
 	const slowPeerCount = 8
 	for _, partDelay := range []time.Duration{100 * time.Millisecond, time.Minute} {
-		runWithBudget(t, 3*oneFrameLimitBytes, func(f *budgetFixture) {
+		runWithLimit(t, 3*oneFrameLimitBytes, func(f *limitFixture) {
 			for range slowPeerCount {
 				f.startPeer(testValueBytes, 10, partDelay)
 			}
@@ -94,10 +94,10 @@ func TestSlowPeersDoNotStallAHealthyLink(t *testing.T) {
 	}
 }
 
-func TestFramesOfSlowPeersStayWithinTheBudget(t *testing.T) {
+func TestFramesOfSlowPeersStayWithinTheLimit(t *testing.T) {
 	const peerCount, maxFrameCount = 12, 3
 	var symptom error
-	runWithBudget(t, maxFrameCount*oneFrameLimitBytes, func(f *budgetFixture) {
+	runWithLimit(t, maxFrameCount*oneFrameLimitBytes, func(f *limitFixture) {
 		for range peerCount {
 			f.startPeer(testValueBytes, 10, 100*time.Millisecond)
 		}
@@ -110,8 +110,8 @@ func TestFramesOfSlowPeersStayWithinTheBudget(t *testing.T) {
 	knownissue.ExpectFailure(t, symptom)
 }
 
-func TestFrameAboveTheBudgetIsReceived(t *testing.T) {
-	runWithBudget(t, oneFrameLimitBytes, func(f *budgetFixture) {
+func TestFrameAboveTheLimitIsReceived(t *testing.T) {
+	runWithLimit(t, oneFrameLimitBytes, func(f *limitFixture) {
 		f.startPeer(4*testValueBytes, 1, 0)
 		f.expectCountsAfter(0, 1)
 	})

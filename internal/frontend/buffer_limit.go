@@ -20,13 +20,13 @@ const (
 // reserveDivisors gives each class's reserve as a fraction of the limit.
 var reserveDivisors = [classCount]int64{classReads: 8, classWrites: 16, classConnections: 16}
 
-// BufferBudget bounds the memory that all client connections of a process hold
+// BufferLimit bounds the memory that all client connections of a process hold
 // together: per-connection state, input, pending requests and unsent replies.
 //
 // Reads, writes and connections share the limit, and each has a reserve that the
-// others leave free (I9). A BufferBudget charges one of these classes.
-type BufferBudget struct {
-	classes      *[classCount]BufferBudget
+// others leave free (I9). A BufferLimit charges one of these classes.
+type BufferLimit struct {
+	classes      *[classCount]BufferLimit
 	totalBytes   *atomic.Int64
 	limitBytes   int64
 	reserveBytes int64
@@ -35,24 +35,24 @@ type BufferBudget struct {
 	extensionBytes atomic.Int64
 }
 
-// NewBufferBudget returns a budget of limitBytes that charges reads.
-func NewBufferBudget(limitBytes int64) *BufferBudget {
-	classes, totalBytes := new([classCount]BufferBudget), new(atomic.Int64)
+// NewBufferLimit returns a BufferLimit of limitBytes that charges reads.
+func NewBufferLimit(limitBytes int64) *BufferLimit {
+	classes, totalBytes := new([classCount]BufferLimit), new(atomic.Int64)
 	for class, divisor := range reserveDivisors {
-		classes[class] = BufferBudget{classes: classes, totalBytes: totalBytes, limitBytes: limitBytes, reserveBytes: limitBytes / divisor}
+		classes[class] = BufferLimit{classes: classes, totalBytes: totalBytes, limitBytes: limitBytes, reserveBytes: limitBytes / divisor}
 	}
 	return &classes[classReads]
 }
 
-// ForWrites returns the same budget, charging writes.
-func (b *BufferBudget) ForWrites() *BufferBudget { return &b.classes[classWrites] }
+// ForWrites returns the same limit, charging writes.
+func (b *BufferLimit) ForWrites() *BufferLimit { return &b.classes[classWrites] }
 
-// ForConnections returns the same budget, charging the memory that connections and servers hold while idle.
-func (b *BufferBudget) ForConnections() *BufferBudget { return &b.classes[classConnections] }
+// ForConnections returns the same limit, charging the memory that connections and servers hold while idle.
+func (b *BufferLimit) ForConnections() *BufferLimit { return &b.classes[classConnections] }
 
-// Reserve takes size bytes from the budget, or reports false and takes nothing.
+// Reserve takes size bytes from the limit, or reports false and takes nothing.
 // It checks only the limit. A quota.Account also leaves the other classes' reserves.
-func (b *BufferBudget) Reserve(size int) bool {
+func (b *BufferLimit) Reserve(size int) bool {
 	for {
 		usedBytes := b.totalBytes.Load()
 		if usedBytes+int64(size) > b.getExtendedLimitBytes() {
@@ -67,45 +67,45 @@ func (b *BufferBudget) Reserve(size int) bool {
 
 // ChargeConnections changes the memory of admitted connections by size bytes. Its calls must not overlap.
 //
-// In a small budget, a full pool would leave no room for the largest request beside the reserves. The limit is then
+// In a small limit, a full pool would leave no room for the largest request beside the reserves. The limit is then
 // extended by what is missing, which is less than the pool would exceed it by if it had opened after the requests.
-func (b *BufferBudget) ChargeConnections(size int) {
+func (b *BufferLimit) ChargeConnections(size int) {
 	connections := b.ForConnections()
 	connections.Release(-size)
 	requestBytes := largestRequestBytes + b.classes[classReads].reserveBytes + b.ForWrites().reserveBytes
 	connections.extensionBytes.Store(max(connections.classBytes.Load()+requestBytes-b.limitBytes, 0))
 }
 
-func (b *BufferBudget) getExtendedLimitBytes() int64 {
+func (b *BufferLimit) getExtendedLimitBytes() int64 {
 	return b.limitBytes + b.ForConnections().extensionBytes.Load()
 }
 
-// Release returns size bytes to the budget.
-func (b *BufferBudget) Release(size int) {
+// Release returns size bytes to the limit.
+func (b *BufferLimit) Release(size int) {
 	b.classBytes.Add(-int64(size))
 	b.totalBytes.Add(-int64(size))
 }
 
 // GetReserveBytes returns the reserve of the class.
-func (b *BufferBudget) GetReserveBytes() int64 { return b.reserveBytes }
+func (b *BufferLimit) GetReserveBytes() int64 { return b.reserveBytes }
 
 // GetMaxConnectionBytes returns what all connections may take, so that idle ones leave room for requests.
 // They get it even while requests hold it, which then exceeds the limit until those have ended.
-func (b *BufferBudget) GetMaxConnectionBytes() int64 { return b.limitBytes * 3 / 4 }
+func (b *BufferLimit) GetMaxConnectionBytes() int64 { return b.limitBytes * 3 / 4 }
 
 // GetAvailableConnectionBytes returns what further connections may take.
-func (b *BufferBudget) GetAvailableConnectionBytes() int64 {
+func (b *BufferLimit) GetAvailableConnectionBytes() int64 {
 	return b.GetMaxConnectionBytes() - b.ForConnections().classBytes.Load()
 }
 
-// GetLimitBytes returns the size of the budget.
-func (b *BufferBudget) GetLimitBytes() int64 { return b.limitBytes }
+// GetLimitBytes returns the size of the limit.
+func (b *BufferLimit) GetLimitBytes() int64 { return b.limitBytes }
 
 // GetUsedBytes returns the bytes that all classes hold.
-func (b *BufferBudget) GetUsedBytes() int64 { return b.totalBytes.Load() }
+func (b *BufferLimit) GetUsedBytes() int64 { return b.totalBytes.Load() }
 
 // GetAvailableBytes returns the free bytes, less the unused reserves of the other classes.
-func (b *BufferBudget) GetAvailableBytes() int64 {
+func (b *BufferLimit) GetAvailableBytes() int64 {
 	availableBytes := b.getExtendedLimitBytes() - b.totalBytes.Load()
 	for class := range b.classes {
 		if other := &b.classes[class]; other != b {

@@ -11,9 +11,9 @@ import (
 	"example.com/lodestar/internal/network/routing"
 )
 
-// backlogConn is a connection whose Write does not block. A goroutine writes what
+// queueConn is a connection whose Write does not block. A goroutine writes what
 // the kernel does not take at once, and everything if the connection is not TCP.
-type backlogConn struct {
+type queueConn struct {
 	net.Conn
 	// raw is nil unless the connection is TCP.
 	raw              syscall.RawConn
@@ -24,11 +24,11 @@ type backlogConn struct {
 	// remainder is the argument and result of attemptWrite, which as a field is not allocated per call.
 	remainder    []byte
 	attemptWrite func(descriptor uintptr)
-	backlog      []byte
+	pendingQueue []byte
 }
 
-func newBacklogConn(conn net.Conn) *backlogConn {
-	c := &backlogConn{Conn: conn}
+func newQueueConn(conn net.Conn) *queueConn {
+	c := &queueConn{Conn: conn}
 	if tcp, isTCP := conn.(*rawsocket.Conn); isTCP {
 		c.raw, _ = tcp.SyscallConn() // It fails only for a zero TCPConn.
 	}
@@ -39,7 +39,7 @@ func newBacklogConn(conn net.Conn) *backlogConn {
 	return c
 }
 
-func (c *backlogConn) Write(data []byte) (int, error) {
+func (c *queueConn) Write(data []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.remainder = data
@@ -47,24 +47,24 @@ func (c *backlogConn) Write(data []byte) (int, error) {
 	if c.raw != nil && !hasWriter {
 		_ = c.raw.Control(c.attemptWrite)
 	}
-	c.backlog = append(c.backlog, c.remainder...)
+	c.pendingQueue = append(c.pendingQueue, c.remainder...)
 	c.unsentBytes.Add(int64(len(c.remainder)))
 	c.remainder = nil
-	if !hasWriter && len(c.backlog) > 0 {
+	if !hasWriter && len(c.pendingQueue) > 0 {
 		c.isWriterStarting.Store(true)
-		go c.writeBacklog()
+		go c.writeQueue()
 	}
 	return len(data), nil
 }
 
-// writeBacklog runs while unsentBytes is positive. Closing the connection ends it.
-func (c *backlogConn) writeBacklog() {
+// writeQueue runs while unsentBytes is positive. Closing the connection ends it.
+func (c *queueConn) writeQueue() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isWriterStarting.Store(false)
-	for len(c.backlog) > 0 {
-		data := c.backlog
-		c.backlog = nil
+	for len(c.pendingQueue) > 0 {
+		data := c.pendingQueue
+		c.pendingQueue = nil
 		c.mutex.Unlock()
 		if _, err := c.Conn.Write(data); err != nil {
 			// The reader still receives the replies that arrived before the failure.
@@ -72,8 +72,8 @@ func (c *backlogConn) writeBacklog() {
 		}
 		c.mutex.Lock()
 		c.unsentBytes.Add(-int64(len(data)))
-		if c.backlog == nil {
-			c.backlog = emptyBuffer(data)
+		if c.pendingQueue == nil {
+			c.pendingQueue = emptyBuffer(data)
 		}
 	}
 }

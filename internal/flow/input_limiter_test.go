@@ -12,7 +12,7 @@ import (
 // The modelled server reads its sockets in turn, for a round of 1 ms. Accepting a request is a tenth
 // of its work. The rest is due after a round trip, and precedes the next round. Refusals are free.
 // It reads nothing while work is due, so it can idle for one round trip in every 50 ms.
-func TestIntakeKeepsGoodputAndDelayUnderOverload(t *testing.T) {
+func TestInputLimiterKeepsGoodputAndDelayUnderOverload(t *testing.T) {
 	const work, roundTrip, requestBytes = 100 * time.Microsecond, 10 * time.Millisecond, 600
 	for _, loadFactor := range []time.Duration{2, 5, 10} {
 		var (

@@ -13,10 +13,10 @@ import (
 	"example.com/lodestar/internal/frontend/frontendtest"
 )
 
-func TestWriteBehindReadsHasTheirBacklogsStart(t *testing.T) {
+func TestWriteBehindReadsHasTheirQueuesStart(t *testing.T) {
 	t.Run("plain", func(t *testing.T) {
 		f := startFixture(t)
-		checkBacklogStart(t, f.node, f.connect())
+		checkQueueStart(t, f.node, f.connect())
 	})
 	// Each request is a record, which the TLS library buffers apart from the socket.
 	t.Run("TLS", func(t *testing.T) {
@@ -28,21 +28,21 @@ func TestWriteBehindReadsHasTheirBacklogsStart(t *testing.T) {
 		config.ServerName = "example.com"
 		client.socket = tls.Client(client.socket, config)
 		client.reader = bufio.NewReader(client.socket)
-		checkBacklogStart(t, f.node, client)
+		checkQueueStart(t, f.node, client)
 	})
 }
 
-func checkBacklogStart(t *testing.T, node *frontendtest.Node, client *testClient) {
+func checkQueueStart(t *testing.T, node *frontendtest.Node, client *testClient) {
 	const readCount, read, write = 4, "GET /v1/keys/k HTTP/1.1\r\nHost: h\r\n\r\n", "PUT /v1/keys/k HTTP/1.1\r\nHost: h\r\nContent-Length: 1\r\n\r\nv"
 	complete := func(request *frontend.Request) clock.Instant {
-		backlogStartedAt := request.BacklogStartedAt
+		queueStartedAt := request.QueueStartedAt
 		request.Done(frontend.Result{Status: frontend.StatusOK})
 		response, err := http.ReadResponse(client.reader, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
 		_ = response.Body.Close()
-		return backlogStartedAt
+		return queueStartedAt
 	}
 	node.SetHolding(true)
 	for range readCount {
@@ -58,7 +58,7 @@ func checkBacklogStart(t *testing.T, node *frontendtest.Node, client *testClient
 	if startedAt := complete(request); startedAt == 0 || startedAt > releasedAt {
 		t.Errorf("BacklogStartedAt = %v, expected a time before %v", startedAt, releasedAt)
 	}
-	// A request that arrives before the server has finished the previous one continues the backlog.
+	// A request that arrives before the server has finished the previous one continues the queue.
 	for range 100 {
 		_, _ = io.WriteString(client.socket, write)
 		if complete(node.TakeHeld(t, 1)[0]) > releasedAt {

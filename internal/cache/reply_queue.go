@@ -11,24 +11,24 @@ import (
 // unreadReplyTimeout is how long a peer may read nothing while others lack the memory that its replies hold.
 const unreadReplyTimeout = 2 * time.Second
 
-// replyBacklog bounds the unsent replies to all other nodes together. Each connection
+// replyQueue bounds the unsent replies to all other nodes together. Each connection
 // has idlePeerBytes of its own.
-type replyBacklog struct{ conns []backloggedConn }
+type replyQueue struct{ conns []queuedConn }
 
-// backloggedConn has had exactly unsentBytes whenever it was examined since changedAt.
-type backloggedConn struct {
+// queuedConn has had exactly unsentBytes whenever it was examined since changedAt.
+type queuedConn struct {
 	rpc.Conn
 	unsentBytes int
 	changedAt   clock.Instant
 }
 
 // reserveBytes reports whether a reply of valueBytes to conn fits within limitBytes.
-func (b *replyBacklog) reserveBytes(now clock.Instant, conn rpc.Conn, valueBytes, limitBytes int) bool {
+func (b *replyQueue) reserveBytes(now clock.Instant, conn rpc.Conn, valueBytes, limitBytes int) bool {
 	ownBytes := conn.GetBufferedBytes()
 	if ownBytes+valueBytes <= idlePeerBytes {
 		return true
 	}
-	b.conns = slices.DeleteFunc(b.conns, func(other backloggedConn) bool {
+	b.conns = slices.DeleteFunc(b.conns, func(other queuedConn) bool {
 		return other.Conn == conn || other.GetBufferedBytes() <= idlePeerBytes
 	})
 	// Counting its own bytes twice leaves half of the limit to the others.
@@ -43,12 +43,12 @@ func (b *replyBacklog) reserveBytes(now clock.Instant, conn rpc.Conn, valueBytes
 	if totalBytes > limitBytes {
 		b.closeUnread(now)
 	}
-	b.conns = append(b.conns, backloggedConn{Conn: conn, changedAt: now})
+	b.conns = append(b.conns, queuedConn{Conn: conn, changedAt: now})
 	return totalBytes <= limitBytes
 }
 
-func (b *replyBacklog) closeUnread(now clock.Instant) {
-	b.conns = slices.DeleteFunc(b.conns, func(conn backloggedConn) bool {
+func (b *replyQueue) closeUnread(now clock.Instant) {
+	b.conns = slices.DeleteFunc(b.conns, func(conn queuedConn) bool {
 		isUnread := now.Sub(conn.changedAt) > unreadReplyTimeout
 		if isUnread {
 			conn.Close()
@@ -57,6 +57,6 @@ func (b *replyBacklog) closeUnread(now clock.Instant) {
 	})
 }
 
-func (b *replyBacklog) removeConn(conn rpc.Conn) {
-	b.conns = slices.DeleteFunc(b.conns, func(other backloggedConn) bool { return other.Conn == conn })
+func (b *replyQueue) removeConn(conn rpc.Conn) {
+	b.conns = slices.DeleteFunc(b.conns, func(other queuedConn) bool { return other.Conn == conn })
 }
