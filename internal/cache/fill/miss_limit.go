@@ -3,6 +3,7 @@ package fill
 import (
 	"cmp"
 	"maps"
+	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -119,6 +120,16 @@ func (l *missLimit) getMeanRetryAfter() time.Duration {
 		return l.refusal.RetryAfter
 	}
 	return min(time.Duration(float64(l.refusal.RetryAfter)*(1+l.localPerRemote)), frontend.MaxMeanRetryAfter)
+}
+
+// drawRetryAfter spreads the retries. Admission's delay has jitter already, and only an overload justifies a longer one.
+func (l *missLimit) drawRetryAfter(random *rand.Rand) time.Duration {
+	mean := l.getMeanRetryAfter()
+	spread := mean
+	if l.refusal.Reason != frontend.ReasonOverBudget {
+		spread -= mean / 2
+	}
+	return mean/2 + time.Duration(random.Int64N(int64(spread)))
 }
 
 // overload is what a node knows of admission's refusals.
@@ -257,8 +268,7 @@ func (m *Manager) recordFetchHit(sent *fetch) {
 // issueLimitRefusal counts and returns a refusal by limit.
 func (m *Manager) issueLimitRefusal(limit *missLimit) frontend.Result {
 	m.options.Metrics.LimitedMisses.Inc()
-	mean := limit.getMeanRetryAfter()
-	return m.options.Responder.MakeRefusal(limit.refusal.Reason, mean/2+time.Duration(m.env.Random().Int64N(int64(mean))))
+	return m.options.Responder.MakeRefusal(limit.refusal.Reason, limit.drawRetryAfter(m.env.Random()))
 }
 
 // refuseExcessFetch refuses f if its fetch from admission is past the limit, and reports whether it did.

@@ -1,6 +1,7 @@
 package fill
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -16,5 +17,15 @@ func TestRefusalsOfAnOutageDoNotExtendTheBudgetsRetryAfter(t *testing.T) {
 	limit.recordRefusal(2, 0, frontend.Result{Code: frontend.RefusalOverBudget, Reason: frontend.ReasonOverBudget, RetryAfter: time.Second})
 	if mean := limit.getMeanRetryAfter(); mean != time.Second {
 		t.Errorf("the mean retry-after is %v, expected admission's 1s", mean)
+	}
+}
+
+func TestOutageRetryAfterDoesNotExceedThatOfAdmission(t *testing.T) {
+	const admissionDelay = 1500 * time.Millisecond
+	limit, random := missLimit{refusal: frontend.Result{Reason: "origin is unavailable", RetryAfter: admissionDelay}}, rand.New(rand.NewPCG(1, 1))
+	for range 100 {
+		if delay := limit.drawRetryAfter(random); delay < admissionDelay/2 || delay > admissionDelay {
+			t.Fatalf("retry-after = %v, expected %v to %v", delay, admissionDelay/2, admissionDelay)
+		}
 	}
 }
