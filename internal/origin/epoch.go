@@ -21,9 +21,9 @@ var errUnconfirmed = fmt.Errorf("the log has not confirmed the origin's epoch fo
 // EpochStore keeps the last epoch of the origin's data. Its methods block.
 type EpochStore interface {
 	// LoadEpoch returns 0 before the first SaveEpoch.
-	LoadEpoch() (wire.OriginEpoch, error)
-	// SaveEpoch follows OutboxStore.EnableWrites, and returns once epoch is durable. It may overlap a commit.
-	SaveEpoch(epoch wire.OriginEpoch) error
+	LoadEpoch() (epoch wire.OriginEpoch, mayPredecessorRead bool, _ error)
+	// SaveEpoch follows OutboxStore.EnableWrites, and returns once both arguments are durable, atomically. It may overlap a commit.
+	SaveEpoch(epoch wire.OriginEpoch, mayPredecessorRead bool) error
 }
 
 // epochState enforces the origin's half of I10. A run claims one epoch, saves it, and only then
@@ -39,7 +39,7 @@ type epochState struct {
 	confirmedAt clock.Instant
 	// previousHolder has the epoch that this run is claiming.
 	previousHolder wire.EpochHolder
-	// hasRemotePredecessor is set if this run has claimed the epoch of another address, whose process may still run.
+	// hasRemotePredecessor is set until the wait for a holder at another address has ended. The store keeps it for the next run.
 	hasRemotePredecessor bool
 	grantedAt            clock.Instant
 }
@@ -68,6 +68,21 @@ func (p *publisher) mayPredecessorRead() bool {
 	return p.epoch.hasRemotePredecessor && p.server.env.Now().Sub(p.epoch.grantedAt) < wire.MaxUnconfirmedAge
 }
 
+// finishPredecessorWait saves that the wait has ended, so that the next run does not repeat it.
+func (p *publisher) finishPredecessorWait() {
+	s, epoch := p.server, p.epoch.held
+	if !p.epoch.hasRemotePredecessor || epoch != p.epoch.granted || p.mayPredecessorRead() || s.drain.isStarted {
+		return
+	}
+	p.epoch.hasRemotePredecessor = false
+	var err error
+	s.env.Go(func() { err = s.options.Epochs.SaveEpoch(epoch, false) }, func() {
+		if err != nil {
+			s.fail(fmt.Errorf("save epoch %d: %w", epoch, err))
+		}
+	})
+}
+
 // observeHolder takes a holder that the log has committed, and reports whether that is this run or none.
 // It fails the server if another origin has claimed an epoch since this one started to act.
 func (p *publisher) observeHolder(holder wire.EpochHolder) (isCurrent bool) {
@@ -79,6 +94,7 @@ func (p *publisher) observeHolder(holder wire.EpochHolder) (isCurrent bool) {
 		}
 		e.granted = holder.Epoch
 		p.activateServer()
+		p.finishPredecessorWait()
 	case holder.Epoch > e.granted && (e.granted > 0 || p.isActivating || p.isVerified):
 		p.server.fail(fmt.Errorf("%w: the origin at %s has claimed epoch %d, and this one had epoch %d", ErrSuperseded, holder.Address, holder.Epoch, e.granted))
 	}
@@ -144,7 +160,8 @@ func (p *publisher) claimEpoch(reply *wire.EpochReply) {
 		claim.MaxHead.Index = p.committed
 	}
 	p.epoch.previousHolder = reply.Holder
-	if reply.Holder.Epoch > 0 && reply.Holder.Address != claim.Holder.Address {
+	// A holder that ended before it saved its epoch may have had a predecessor to wait for.
+	if reply.Holder.Epoch > p.epoch.stored || reply.Holder.Epoch > 0 && reply.Holder.Address != claim.Holder.Address {
 		p.epoch.hasRemotePredecessor = true
 	}
 	for _, r := range p.replicas {

@@ -125,7 +125,7 @@ func NewServer(env rpc.Env, backend OutboxStore, options Options) (*Server, erro
 	if err := outbox.TrimPoint.LogID.CheckShard(options.Shard); err != nil {
 		return nil, fmt.Errorf("the origin's data is not this shard's: %w", err)
 	}
-	storedEpoch, err := options.Epochs.LoadEpoch()
+	storedEpoch, hasRemotePredecessor, err := options.Epochs.LoadEpoch()
 	if err != nil {
 		return nil, fmt.Errorf("load the origin's epoch: %w", err)
 	}
@@ -142,6 +142,7 @@ func NewServer(env rpc.Env, backend OutboxStore, options Options) (*Server, erro
 	s.permitConsumer = permitConsumer{server: s}
 	s.scanner = scanner.New(env, scanner.Options{Host: s, Source: options.ScanSource, Permits: &s.permitConsumer, ScannedRows: s.metrics.scannedRows, Logger: options.Logger})
 	s.publisher = newPublisher(s, outbox, storedEpoch)
+	s.publisher.epoch.hasRemotePredecessor = hasRemotePredecessor
 	rpc.Repeat(env, tickInterval, s.handleTick)
 	return s, nil
 }
@@ -152,7 +153,7 @@ func (s *Server) enableWrites(epoch wire.OriginEpoch, onSuccess func()) {
 	var err error
 	encoded := wire.Append(nil, &s.budget.settings)
 	s.budget.isSaving = true
-	isWritable := s.publisher.isVerified
+	isWritable, hasRemotePredecessor := s.publisher.isVerified, s.publisher.epoch.hasRemotePredecessor
 	s.env.Go(func() {
 		if !isWritable {
 			err = s.outbox.EnableWrites()
@@ -161,7 +162,7 @@ func (s *Server) enableWrites(epoch wire.OriginEpoch, onSuccess func()) {
 			err = s.options.Settings.SaveSettings(encoded)
 		}
 		if err == nil && epoch != 0 {
-			err = s.options.Epochs.SaveEpoch(epoch)
+			err = s.options.Epochs.SaveEpoch(epoch, hasRemotePredecessor)
 		}
 	}, func() {
 		s.budget.isSaving = false

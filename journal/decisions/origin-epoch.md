@@ -80,9 +80,10 @@ quorum of the log, as hits were already. Behind an admission server of 774188c, 
 | Finding | Fix |
 | --- | --- |
 | If the leader saw the holder's connection close while it ran on, cut off, the successor granted all 1,200 permits while the holder still read. | A successor at another address grants no share for 2 s. The leader cannot keep that time, since followers confirm the holder too. At the same address the wait would cost each crash 2 s of misses. |
+| A successor that restarted within those 2 s followed its own address, and did not wait. | The store keeps the obligation, in the batch that saves the epoch, until the wait has ended. A run also waits if the holder never saved its epoch. An ordinary restart has no further sync or wait. |
 | On real PostgreSQL, a cut-off origin and its successor ended each other's sessions without end: 312 terminated backends in 18 s, with unknown writes and a gap. | An origin opens a session only under a confirmed epoch. |
 | The audit omitted the reads that an unconfirmed origin refuses, also those after a pause of the only origin. It is defined to count every decoded read. | It counts them again. The simulation omits them where it sums two origins' audits, since they reach no store. |
 
 ## Not covered
 
-A successor that restarts within 2 s of its first claim follows its own address, and does not wait again. Nor does one that takes over a DNS name from a running origin.
+A successor that takes over a DNS name from a running origin follows its own address, and does not wait.

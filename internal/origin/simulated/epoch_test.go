@@ -102,7 +102,10 @@ func TestSupersededOriginAcknowledgesNothing(t *testing.T) {
 	first.startOrigin()
 	first.expectSuperseded("the log has records of epoch 2")
 	second.takeOver()
-	if reply := second.startClient().joinShares(0, 1).readKey("price:{1}"); string(reply.Value) != "kept" {
+	reader := second.startClient().joinShares(0, 1)
+	// The crash came within wire.MaxUnconfirmedAge of the takeover, so this run repeats the wait for the predecessor.
+	second.waitUntil(3*time.Second, "the successor granted shares", func() bool { return reader.countPermits() > 0 })
+	if reply := reader.readKey("price:{1}"); string(reply.Value) != "kept" {
 		t.Fatalf("read is %+v, expected the successor's value", reply)
 	}
 }
@@ -283,4 +286,39 @@ func TestAuditCountsTheReadsThatAnUnconfirmedOriginRefuses(t *testing.T) {
 	if report := h.origin.Audit.GetReport(0); reply.Kind != 0 || report.ReadsTotal != 1 || report.RejectedTotal != 0 {
 		t.Fatalf("read is %+v and audit is %+v, expected a refusal, 1 read and 0 rejections", reply, report)
 	}
+}
+
+// The successor's second run follows a holder at its own address.
+func TestRestartedSuccessorGrantsNoShareWhileItsPredecessorReads(t *testing.T) {
+	for name, isEpochSaved := range map[string]bool{"after the epoch is saved": true, "before the epoch is saved": false} {
+		t.Run(name, func(t *testing.T) {
+			first := startRaftHarness(t)
+			reader := first.startClient().joinShares(0, 2)
+			second, diskBeforeClaim := first.copyOrigin(), first.copyOrigin().fs
+			first.cutFromLog()
+			first.replicaProcesses[0].ResetConnectionsTo(first.getAddress())
+			second.takeOver()
+			if second.crashOrigin(); !isEpochSaved {
+				second.fs = diskBeforeClaim
+			}
+			second.takeOver()
+			holder := second.startClient().joinShares(1, 2)
+			second.waitUntil(3*time.Second, "the successor granted shares", func() bool { return holder.countPermits() > 0 })
+			if reply := reader.readKey("price:{1}"); reply.Kind != 0 {
+				t.Fatalf("the first origin's read is %+v, expected a refusal once the successor has granted %d permits", reply, holder.countPermits())
+			}
+		})
+	}
+}
+
+func TestRestartAfterTheWaitForAPredecessorGrantsSharesAtOnce(t *testing.T) {
+	first := startRaftHarness(t)
+	first.stopOrigin()
+	second := first.copyOrigin()
+	second.takeOver()
+	second.world.Run(wire.MaxUnconfirmedAge + time.Second)
+	second.crashOrigin()
+	second.takeOver()
+	holder := second.startClient().joinShares(0, 1)
+	second.waitUntil(wire.MaxUnconfirmedAge/4, "the restarted origin granted shares", func() bool { return holder.countPermits() > 0 })
 }
