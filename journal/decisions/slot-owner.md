@@ -18,6 +18,8 @@ and a new one then streams the slot from the end of the WAL, which the first fin
 - **`--drop-slot` marks the record as released.** Deleting it was the first idea, but Patroni recreates a permanent slot, and a new fleet could then never start.
 - **Two first rules were wrong.** "Has run before" let a fleet with its own role, and so its own record, move to another fleet's slot; the origin now saves the slot's name with its ID.
   And a backup from 774188c, taken before a `create-log`, gave another ID than the upgraded fleet had recorded; `create-log` now takes the record's ID for it.
+- **A refusal is saved.** On real processes, a refused second fleet got the slot through `create-log`: its new log counted as a history beside an owner on 774188c, and its directory from 774188c took the record's ID.
+  The cost is that a fleet's own backup from 774188c needs `--drop-slot` if it was refused before its `create-log`. A directory that was never refused still cannot be told from such a backup.
 
 **Measured,** on real processes: 0 refused and 0 stale of 150 reads, no gap, and 0 of 200 entries lost. A second fleet also exited beside an owner that ran 774188c.
 

@@ -39,6 +39,17 @@ func loadSlotClaim(store *rowstore.Store, slot string) (claim rowstore.SlotClaim
 	return claim, isSaved || state != nil || store.GetLogID().IsReplacement(), errors.Join(err, stateErr)
 }
 
+// noSlot is the slot of a fleet that is known to have used none. PostgreSQL allows no such name.
+const noSlot = "-"
+
+// saveRefusal keeps a later create-log from giving the refused store the owner's ID, or a history that it lacks.
+func saveRefusal(store *rowstore.Store, claim rowstore.SlotClaim, hasHistory bool) error {
+	if !hasHistory {
+		claim.Slot = cmp.Or(claim.Slot, noSlot)
+	}
+	return store.SaveSlotClaim(claim)
+}
+
 // claimSlot records that the slot is this fleet's. If it is another's, it ends the process.
 // It precedes every statement that affects the slot or its consumer.
 func (s *session) claimSlot(control *pgconn.PgConn) error {
@@ -51,6 +62,7 @@ func (s *session) claimSlot(control *pgconn.PgConn) error {
 		return err
 	}
 	if err := stored.checkOwner(claim.FleetID, hasHistory); err != nil {
+		err = errors.Join(err, saveRefusal(s.store, claim, hasHistory))
 		err = fmt.Errorf("slot %s: %w; set another origin.postgres.slot or, if no other fleet needs this one, release it with lodestar postgres-setup --drop-slot", s.config.GetSlot(), err)
 		s.core.RunInTurn(func(server *host.Host) { server.Fail(err) })
 		return err

@@ -171,6 +171,27 @@ func TestCreateLogTakesTheSlotForABackupWithoutAFleetID(t *testing.T) {
 	}))
 }
 
+func TestRefusedFleetIsStillRefusedAfterCreateLog(t *testing.T) {
+	for name, statement := range map[string]string{"record": "SELECT 1", "no record, as under 774188c": removeSlotRecord} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, productsSchema, priceTable)
+			f.expectValue("price:{1}", "1.00")
+			f.stopOriginAndAwaitSlot()
+			f.execute(statement)
+			survey, err := SurveyServers(f.Context(), f.config)
+			f.requireNoError(err)
+			f.requireNoError(survey.LoadAnchor(f.disk, "/origin", 0)) // A directory of 774188c has a position.
+			var refusedDisk vfs.FS
+			f.expectOtherFleetRefused(func(disk vfs.FS) { refusedDisk = disk })
+			f.expectOtherFleetRefused(func(disk vfs.FS) {
+				f.requireNoError(disk.RemoveAll("/origin"))
+				_, err := vfs.Clone(refusedDisk, disk, "/origin", "/origin")
+				f.requireNoError(errors.Join(err, SaveSurvey(disk, "/origin", 0, survey)))
+			})
+		})
+	}
+}
+
 func TestStoredSlotRecordIsRead(t *testing.T) {
 	f := newFleet(t, productsSchema)
 	conn := f.connect()
