@@ -53,6 +53,7 @@
 | [client-cpu.md](decisions/client-cpu.md) | The Go client's CPU time per key |
 | [router.md](decisions/router.md) | One router for the Go client, the gateway and the simulation |
 | [router-dispatchers.md](decisions/router-dispatchers.md) | A shared topology and a dispatcher per core, with one message per node and round |
+| [compatibility-floor.md](decisions/compatibility-floor.md) | Deleting the wire versions before 774188c; the main job after the restructurings |
 | [routing-core.md](decisions/routing-core.md) | One routing core for clients, gateways and nodes |
 | [shard-routing.md](decisions/shard-routing.md) | Routing across shards, and isolating a dead one |
 | [silent-region.md](decisions/silent-region.md) | Routing around silent regions, slow nodes and warming nodes |
