@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
 	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestar/internal/clock"
@@ -21,12 +23,15 @@ const (
 	hostProbeInterval = 250 * time.Millisecond
 	// unlistedProbeInterval is the period of the probes for which no request waits.
 	unlistedProbeInterval = 2 * time.Second
+	// upstreamLookupTimeout bounds the delay of a probe by a host name that only the standby can resolve.
+	upstreamLookupTimeout = 500 * time.Millisecond
 )
 
 // receiverQuery derives the name that sendersQuery shows for this server. A receiver lists its parameters in conninfo
 // unquoted and in libpq's order. After a change of timeline, conninfo is primary_conninfo as it was written instead.
 const receiverQuery = `
 SELECT pg_is_in_recovery() AS isStandby, pg_has_role('pg_read_all_stats', 'USAGE') AS canSeeReceiver, received_tli AS timeline, flushed_lsn - '0/0' AS flushedLSN,
+	sender_host AS senderHost, sender_port AS senderPort,
 	coalesce(nullif(current_setting('primary_slot_name'), ''), (regexp_match(conninfo, ' application_name=(.*) fallback_application_name='))[1],
 		btrim((regexp_match(conninfo, '\mapplication_name\s*=\s*(''[^'']*''|[^\s&]+)'))[1], ''''), nullif(current_setting('cluster_name'), ''), 'walreceiver')::name AS name
 FROM (SELECT) single LEFT JOIN pg_stat_wal_receiver ON status = 'streaming'`
@@ -42,7 +47,12 @@ type hostReport struct {
 		Timeline   uint32
 		FlushedLSN pglogrepl.LSN
 		Name       string
+		// SenderHost and SenderPort are where the receiver has connected.
+		SenderHost string
+		SenderPort uint16
 	}
+	// senderAddresses are those to which SenderHost resolves at the origin.
+	senderAddresses []string
 }
 
 func probeReceiver(ctx context.Context, c *config.Postgres, target endpoint) (report hostReport) {
@@ -54,7 +64,29 @@ func probeReceiver(ctx context.Context, c *config.Postgres, target endpoint) (re
 	if report.probeResult = queryIdentity(ctx, conn, target); report.err == nil {
 		report.err = queryObject(ctx, conn, &report.receiver, receiverQuery)
 	}
+	if upstream := (endpoint{host: report.receiver.SenderHost, port: report.receiver.SenderPort}); upstream.host != "" {
+		report.senderAddresses = []string{upstream.String()}
+		if network, _ := pgconn.NetworkAddress(upstream.host, upstream.port); network != "unix" {
+			ctx, cancel := context.WithTimeout(ctx, upstreamLookupTimeout)
+			defer cancel()
+			addresses, _ := net.DefaultResolver.LookupHost(ctx, upstream.host) // checkUpstream rejects an unresolved host.
+			for _, upstream.address = range addresses {
+				report.senderAddresses = append(report.senderAddresses, upstream.String())
+			}
+		}
+	}
 	return report
+}
+
+// checkUpstream fails if the server may cascade, so that the senders of its name in listing may all belong to other standbys.
+// Any standby can have a default name, so such a name alone does not show that the server streams from the primary.
+func (r *hostReport) checkUpstream(listing *senderListing) error {
+	hasDefaultName := slices.ContainsFunc(listing.selectSenders(r.receiver.Name), func(sender walSender) bool { return sender.HasDefaultName && !sender.HasSlot })
+	if !hasDefaultName || r.receiver.SenderHost == "" || slices.ContainsFunc(r.senderAddresses, func(address string) bool { return slices.Contains(listing.primaryAddresses, address) }) {
+		return nil
+	}
+	return fmt.Errorf("it has the default name %q and streams from %v, which is not a known address of the primary %q, so another standby could acknowledge for it: "+
+		"give it its own slot or application_name, or remove it from url if it cascades", r.receiver.Name, endpoint{host: r.receiver.SenderHost, port: r.receiver.SenderPort}, listing.primaryAddresses)
 }
 
 // checkStreaming returns nil if the server is a standby that has received WAL through one of its name's senders in listing.
@@ -76,7 +108,7 @@ func (r *hostReport) checkStreaming(primary serverIdentity, listing *senderListi
 	case r.receiver.FlushedLSN <= senders.getJoinedLSN():
 		return errStandbyBehind
 	default:
-		return nil
+		return r.checkUpstream(listing)
 	}
 }
 

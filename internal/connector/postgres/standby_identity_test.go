@@ -84,8 +84,8 @@ func TestHostThatIsGivenASlotNeedsNoCommand(t *testing.T) {
 
 func TestCascadingHostIsNotTakenForAnotherHostOfItsName(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
-	upstream := f.startStandby()
-	cascading := (&testFleet{T: t, server: upstream}).startStandby()
+	upstream := f.startStandby("cluster_name = shared")
+	cascading := (&testFleet{T: t, server: upstream}).startStandby("cluster_name = shared")
 	f.stopOrigin()
 	f.config.URL = formatMultiHostURL(getSocketDirectory(f.server), getSocketDirectory(upstream), getSocketDirectory(cascading))
 	f.startOrigin()

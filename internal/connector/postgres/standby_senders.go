@@ -29,6 +29,11 @@ FROM pg_stat_get_wal_senders() sender CROSS JOIN pg_stat_get_activity(sender.pid
 WHERE activity.datid IS NULL AND (sender.state IN ('streaming', 'stopping') AND sender.replay_lsn IS NOT NULL
 	OR sender.state IS NULL AND activity.application_name NOT IN ('pg_basebackup', 'pg_receivewal'))`
 
+// addressesQuery lists addresses of the server that a proxy in url hides. pg_settings omits a setting that the role may not read.
+const addressesQuery = `
+SELECT current_setting('port')::int AS port, array_remove(host(inet_server_addr())
+	|| (SELECT regexp_split_to_array(setting, '\s*,\s*') FROM pg_settings WHERE name = 'unix_socket_directories' AND setting <> ''), NULL) AS hosts`
+
 var errHiddenSender = errors.New("the origin's role cannot see what the standby has flushed: run lodestar postgres-setup, which grants it pg_read_all_stats")
 
 // walSender is one connection of a standby to the primary.
@@ -95,6 +100,8 @@ type senderListing struct {
 	FlushedLSN pglogrepl.LSN
 	Senders    walSenders
 	Slots      []physicalSlot
+	// primaryAddresses are the addresses that are known to lead to the primary.
+	primaryAddresses []string
 }
 
 type physicalSlot struct {
@@ -145,8 +152,9 @@ func (l *senderListing) adoptSenders(previous walSenders) (isStable bool) {
 
 // senderReader lists the WAL senders on one connection to the primary.
 type senderReader struct {
-	conn     *pgconn.PgConn
-	previous walSenders
+	conn             *pgconn.PgConn
+	previous         walSenders
+	primaryAddresses []string
 }
 
 func newSenderReader(ctx context.Context, conn *pgconn.PgConn) (*senderReader, error) {
@@ -155,7 +163,18 @@ func newSenderReader(ctx context.Context, conn *pgconn.PgConn) (*senderReader, e
 	if _, err := conn.Prepare(ctx, sendersStatement, sendersQuery, nil); err != nil {
 		return nil, fmt.Errorf("prepare the query of the standbys: %w", err)
 	}
-	return &senderReader{conn: conn}, nil
+	var server struct {
+		Hosts []string
+		Port  uint16
+	}
+	if err := queryObject(ctx, conn, &server, addressesQuery); err != nil {
+		return nil, fmt.Errorf("query the primary's addresses: %w", err)
+	}
+	reader := &senderReader{conn: conn, primaryAddresses: []string{conn.Conn().RemoteAddr().String()}}
+	for _, host := range server.Hosts {
+		addOnce(&reader.primaryAddresses, endpoint{host: host, port: server.Port}.String())
+	}
+	return reader, nil
 }
 
 // readListing repeats the query after a new sender. The server reads slots and senders at different times,
@@ -164,7 +183,7 @@ func (r *senderReader) readListing(ctx context.Context) (*senderListing, error) 
 	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
 	defer cancel()
 	for {
-		listing, result := new(senderListing), r.conn.ExecPrepared(ctx, sendersStatement, nil, nil, nil).Read()
+		listing, result := &senderListing{primaryAddresses: r.primaryAddresses}, r.conn.ExecPrepared(ctx, sendersStatement, nil, nil, nil).Read()
 		if result.Err != nil {
 			return nil, fmt.Errorf("list the standbys: %w", result.Err)
 		}

@@ -178,6 +178,12 @@ func (s *standbySet) recordListing(listing *senderListing, policy *standbyPolicy
 			s.removeFormerName(name, listing)
 		}
 	}
+	for _, sender := range listing.Senders {
+		if sender.IsHidden { // It may have caught up, so its promotion must not end the refusal.
+			member := s.addMember(sender.Name)
+			member.count = max(member.count, 1)
+		}
+	}
 	s.members = slices.DeleteFunc(s.members, func(member standbyMember) bool { return slices.Contains(policy.unpromotable, member.name) })
 	for index := range s.members {
 		s.recordSenders(&s.members[index], listing.selectSenders(s.members[index].name))

@@ -45,7 +45,7 @@ func ClassifyStandbys(ctx context.Context, settings *config.Postgres) (notes []s
 	if err != nil {
 		return nil, err
 	}
-	listedNames, silentHosts, err := probeListedStandbys(ctx, settings)
+	reports, silentHosts, err := probeListedStandbys(ctx, settings)
 	if err != nil {
 		return nil, err
 	}
@@ -60,8 +60,16 @@ func ClassifyStandbys(ctx context.Context, settings *config.Postgres) (notes []s
 	for _, address := range silentHosts {
 		notes = append(notes, fmt.Sprintf("Host %s of url does not reply. Unless it is withdrawn or a former primary, reads are refused until it streams from the primary.", address))
 	}
+	var listedNames []string
+	var problems error
+	for _, report := range reports {
+		listedNames = append(listedNames, report.receiver.Name)
+		if err := report.checkUpstream(listing); err != nil {
+			problems = errors.Join(problems, fmt.Errorf("host %s of url: %w", report.endpoint.formatHost(), err))
+		}
+	}
 	found, err := classifyNames(names, listedNames, listing, policy)
-	return append(notes, found...), err
+	return append(notes, found...), errors.Join(problems, err)
 }
 
 // classifyNames takes the names of the standbys in url as listedNames, with an element for each server.
@@ -87,8 +95,8 @@ func classifyNames(names, listedNames []string, listing *senderListing, policy *
 	return notes, problems
 }
 
-// probeListedStandbys returns the name of each standby in url, and the hosts that do not reply.
-func probeListedStandbys(ctx context.Context, settings *config.Postgres) (names, silentHosts []string, _ error) {
+// probeListedStandbys returns the report of each standby in url, and the hosts that do not reply.
+func probeListedStandbys(ctx context.Context, settings *config.Postgres) (reports []hostReport, silentHosts []string, _ error) {
 	endpoints, err := resolveEndpoints(ctx, settings)
 	var seen []serverIdentity
 	var repliedHosts []string
@@ -103,8 +111,8 @@ func probeListedStandbys(ctx context.Context, settings *config.Postgres) (names,
 			continue
 		}
 		if repliedHosts = append(repliedHosts, target.formatHost()); report.receiver.IsStandby && !slices.Contains(seen, report.serverIdentity) {
-			seen, names = append(seen, report.serverIdentity), append(names, report.receiver.Name)
+			seen, reports = append(seen, report.serverIdentity), append(reports, report)
 		}
 	}
-	return names, slices.DeleteFunc(silentHosts, func(address string) bool { return slices.Contains(repliedHosts, address) }), err
+	return reports, slices.DeleteFunc(silentHosts, func(address string) bool { return slices.Contains(repliedHosts, address) }), err
 }
