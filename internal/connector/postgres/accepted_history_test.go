@@ -16,9 +16,9 @@ func (f *testFleet) restartOnNextTimeline() {
 
 // runCreateLog changes the stopped origin's directory as that command does.
 func (f *testFleet) runCreateLog() {
-	survey, err := SurveyServers(f.Context(), f.config)
+	serverProbe, err := ProbeServers(f.Context(), f.config)
 	f.requireNoError(err)
-	f.requireNoError(errors.Join(survey.LoadAnchor(f.disk, "/origin", 0), rowstore.Renumber(f.disk, "/origin", 0, 0), SaveSurvey(f.disk, "/origin", 0, survey)))
+	f.requireNoError(errors.Join(serverProbe.LoadAnchor(f.disk, "/origin", 0), rowstore.Renumber(f.disk, "/origin", 0, 0), SaveServerProbe(f.disk, "/origin", 0, serverProbe)))
 }
 
 func (f *testFleet) invalidateSlot() {

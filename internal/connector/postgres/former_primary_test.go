@@ -64,9 +64,9 @@ func (f *testFleet) restartOriginAt(server *postgrestest.Server) {
 func (f *testFleet) replaceOriginDisk(server *postgrestest.Server) {
 	f.stopOriginWithoutLineage()
 	f.config.URL = server.GetURL()
-	survey, err := SurveyServers(f.Context(), f.config)
+	serverProbe, err := ProbeServers(f.Context(), f.config)
 	f.requireNoError(err)
-	f.requireNoError(errors.Join(rowstore.Renumber(f.disk, "/origin", 0, 0), SaveSurvey(f.disk, "/origin", 0, survey)))
+	f.requireNoError(errors.Join(rowstore.Renumber(f.disk, "/origin", 0, 0), SaveServerProbe(f.disk, "/origin", 0, serverProbe)))
 }
 
 // The other server stands for a former primary whose slot was dropped, and of which the lineage has no record.

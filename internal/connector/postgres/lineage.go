@@ -41,9 +41,9 @@ type lineage struct {
 	// A promoted server whose ReplayedUnixMicro is below minReplayedUnixMicro may have an abandoned history.
 	// maxReplayedUnixMicro is the highest of any accepted server.
 	minReplayedUnixMicro, maxReplayedUnixMicro int64
-	// surveyed, unless zero, is a primary that create-log found and could not accept. Only it may repeat formerAnchor, which is that
+	// probed, unless zero, is a primary that create-log found and could not accept. Only it may repeat formerAnchor, which is that
 	// of the cursor that create-log deleted, because a former primary can have the anchor of an old copy of the origin's directory.
-	surveyed     serverIdentity
+	probed       serverIdentity
 	formerAnchor cdc.Position
 	// standbys is empty in formats before 5, so the hosts of url must identify themselves after an upgrade.
 	standbys standbySet
@@ -71,7 +71,7 @@ func (l *lineage) Code(c *wire.Codec) {
 	codeServerIdentity(c, &l.accepted)
 	wire.Int(c, &l.minReplayedUnixMicro)
 	wire.Int(c, &l.maxReplayedUnixMicro)
-	codeServerIdentity(c, &l.surveyed)
+	codeServerIdentity(c, &l.probed)
 	l.formerAnchor.Code(c)
 	if version >= 5 {
 		codeStandbySet(c, &l.standbys)
@@ -92,10 +92,10 @@ func (l *lineage) decodeLegacy(c *wire.Codec, version int) {
 	if version == 3 {
 		codeTimelineFloor(c, new(timelineFloor))
 		wire.Bool(c, new(bool))
-		codeServerIdentity(c, &l.surveyed)
+		codeServerIdentity(c, &l.probed)
 		l.formerAnchor.Code(c)
 	}
-	l.accepted, l.minReplayedUnixMicro = l.followed, max(l.followed.StartUnixMicro, forkedAt.StartUnixMicro, l.surveyed.StartUnixMicro)
+	l.accepted, l.minReplayedUnixMicro = l.followed, max(l.followed.StartUnixMicro, forkedAt.StartUnixMicro, l.probed.StartUnixMicro)
 }
 
 func codeTimelineFloor(c *wire.Codec, floor *timelineFloor) {
@@ -148,7 +148,7 @@ func (l *lineage) recordFollowed(server *probeResult) {
 func (l *lineage) acceptServer(server *probeResult) {
 	l.accepted, l.token = server.serverIdentity, rand.Text()
 	l.maxReplayedUnixMicro = max(l.maxReplayedUnixMicro, server.ReplayedUnixMicro)
-	l.surveyed, l.formerAnchor = serverIdentity{}, cdc.Position{}
+	l.probed, l.formerAnchor = serverIdentity{}, cdc.Position{}
 }
 
 // hasAcceptedHistory reports whether server is the accepted run, or was promoted from its history.
@@ -165,17 +165,17 @@ func (l *lineage) excludeEarlierPromotions(unixMicro int64) {
 // hasEarlierHistory reports whether create-log, an upgrade or a confirmation has occurred.
 func (l *lineage) hasEarlierHistory() bool { return l.minReplayedUnixMicro > 0 }
 
-// recordSurvey is called by create-log, for a lineage that may be empty or an old copy. Without any record, the survey names the history.
-func (l *lineage) recordSurvey(survey *Survey) {
-	l.recordTimelines(survey.results...)
-	l.formerAnchor, l.standbys = cmp.Or(survey.anchor, l.formerAnchor), survey.standbys
-	if l.followed == (serverIdentity{}) && l.formerAnchor == (cdc.Position{}) || l.hasAcceptedHistory(&survey.primary) {
-		l.acceptServer(&survey.primary)
+// recordServerProbe is called by create-log, for a lineage that may be empty or an old copy. Without any record, the probe names the history.
+func (l *lineage) recordServerProbe(serverProbe *ServerProbe) {
+	l.recordTimelines(serverProbe.results...)
+	l.formerAnchor, l.standbys = cmp.Or(serverProbe.anchor, l.formerAnchor), serverProbe.standbys
+	if l.followed == (serverIdentity{}) && l.formerAnchor == (cdc.Position{}) || l.hasAcceptedHistory(&serverProbe.primary) {
+		l.acceptServer(&serverProbe.primary)
 	} else {
 		// The origin may have left the run that an old copy names, and used its token.
-		l.surveyed, l.accepted, l.token = survey.primary.serverIdentity, serverIdentity{}, rand.Text()
+		l.probed, l.accepted, l.token = serverProbe.primary.serverIdentity, serverIdentity{}, rand.Text()
 	}
-	l.excludeEarlierPromotions(survey.primary.NowUnixMicro)
+	l.excludeEarlierPromotions(serverProbe.primary.NowUnixMicro)
 }
 
 // recordDiscontinuity is called if no stream of server can continue the origin's position, for the reason in cause.

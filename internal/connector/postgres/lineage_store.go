@@ -31,7 +31,7 @@ func openLineageStore(store *rowstore.Store) (_ *lineageStore, err error) {
 	isOutdated, err := store.HasStateOfEarlierRelease()
 	if err == nil && isOutdated {
 		// That release has recorded no server, so the next session is an upgrade again. The first transaction saves this.
-		s.current.followed, s.current.accepted, s.current.surveyed = serverIdentity{}, serverIdentity{}, serverIdentity{}
+		s.current.followed, s.current.accepted, s.current.probed = serverIdentity{}, serverIdentity{}, serverIdentity{}
 	}
 	return s, err
 }

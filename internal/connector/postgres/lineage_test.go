@@ -315,12 +315,12 @@ func TestConfirmationOfARestoreIsValidOnce(t *testing.T) {
 }
 
 func TestStoredLineagesAreRead(t *testing.T) {
-	followed, surveyed := serverIdentity{7, 3, 9}, serverIdentity{7, 3, 10}
+	followed, probed := serverIdentity{7, 3, 9}, serverIdentity{7, 3, 10}
 	for version, expected := range map[int]lineage{
 		1: {followed: serverIdentity{7, 2, 9}, accepted: serverIdentity{7, 2, 9}, minReplayedUnixMicro: 9},
 		2: {followed: followed, accepted: followed, minReplayedUnixMicro: 9},
-		3: {followed: followed, accepted: followed, minReplayedUnixMicro: 10, surveyed: surveyed, formerAnchor: cdc.Position{Sequence: 50, Stamp: 60}},
-		4: {followed: followed, accepted: serverIdentity{7, 3, 8}, minReplayedUnixMicro: 5, maxReplayedUnixMicro: 6, surveyed: surveyed, formerAnchor: cdc.Position{Sequence: 50, Stamp: 60}},
+		3: {followed: followed, accepted: followed, minReplayedUnixMicro: 10, probed: probed, formerAnchor: cdc.Position{Sequence: 50, Stamp: 60}},
+		4: {followed: followed, accepted: serverIdentity{7, 3, 8}, minReplayedUnixMicro: 5, maxReplayedUnixMicro: 6, probed: probed, formerAnchor: cdc.Position{Sequence: 50, Stamp: 60}},
 		5: {followed: followed, accepted: followed, standbys: standbySet{
 			timeline: timelineFloor{7, 3}, successorNames: []string{"b"}, members: []standbyMember{{"b", 2, []int64{11, 12}, []string{"10.0.0.2"}}},
 			hosts: []listedHost{{"db-2:5432", "b", true, []int64{11}, 9}}, slots: []physicalSlot{{"b", true, 100}},
@@ -345,7 +345,7 @@ func TestDiscontinuityNeedsTheAcceptedRunOrAPromotion(t *testing.T) {
 	}
 	current := newPrimary(5, 2, 1, 0)
 	for event, prepareLineage := range map[string]func(*lineage){
-		"create-log on a lost disk": func(l *lineage) { l.recordSurvey(&Survey{primary: current}) },
+		"create-log on a lost disk": func(l *lineage) { l.recordServerProbe(&ServerProbe{primary: current}) },
 		"undone major upgrade, confirmed with a slow clock": func(l *lineage) {
 			l.recordFollowed(new(newPrimary(5, 3, 2, 99)))
 			l.recordFollowed(new(newPrimary(6, 1, 2, 0)))

@@ -82,7 +82,7 @@ func (l *lineage) restoreCursor(saved cdc.Cursor, server *probeResult, facts *sl
 	switch {
 	case former.Anchor.IsZero() || !saved.Anchor.IsZero() && saved.Anchor != former.Anchor:
 		return saved
-	case server.serverIdentity != l.surveyed || facts.findDiscontinuity(former) != "":
+	case server.serverIdentity != l.probed || facts.findDiscontinuity(former) != "":
 		return cdc.Cursor{}
 	default:
 		return former

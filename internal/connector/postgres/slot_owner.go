@@ -108,10 +108,10 @@ func loadSlotOwner(ctx context.Context, settings *config.Postgres) (rowstore.Fle
 
 // keepFleetID precedes the binding of store to a new log. A store takes the ID of the slot's owner if it replaces a lost one,
 // or if it has a position but no saved ID: that is a backup from 774188c, whose log may precede the one that named the fleet.
-func keepFleetID(store *rowstore.Store, survey *Survey) error {
+func keepFleetID(store *rowstore.Store, serverProbe *ServerProbe) error {
 	claim, isSaved, err := store.LoadSlotClaim()
-	if claim.FleetID == 0 || !isSaved && !survey.anchor.IsZero() {
-		claim.FleetID = cmp.Or(survey.slotOwner, claim.FleetID)
+	if claim.FleetID == 0 || !isSaved && !serverProbe.anchor.IsZero() {
+		claim.FleetID = cmp.Or(serverProbe.slotOwner, claim.FleetID)
 	}
 	if err != nil || claim.FleetID == 0 {
 		return err

@@ -15,15 +15,15 @@ import (
 func TestCreateLogOfASecondFleetLeavesARunningOwnersSlot(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	f.expectValue("price:{1}", "1.00")
-	survey, err := SurveyServers(f.Context(), f.config)
+	serverProbe, err := ProbeServers(f.Context(), f.config)
 	f.requireNoError(err)
 	f.stopOriginAndAwaitSlot()
-	f.requireNoError(survey.LoadAnchor(f.disk, "/origin", 0))
+	f.requireNoError(serverProbe.LoadAnchor(f.disk, "/origin", 0))
 	f.startOrigin()
 	f.expectValue("price:{1}", "1.00")
 	symptom := f.runOtherFleet(func(disk vfs.FS) {
 		_, err := rowstore.BindLog(disk, "/origin", keyspace.NewLogID(11, true))
-		f.requireNoError(errors.Join(err, SaveSurvey(disk, "/origin", 0, survey)))
+		f.requireNoError(errors.Join(err, SaveServerProbe(disk, "/origin", 0, serverProbe)))
 	})
 	switch {
 	case symptom == nil:
@@ -43,13 +43,13 @@ func TestBackupKeepsTheSlotAfterTheRecordAndTheDirectoryWereLost(t *testing.T) {
 	f.stopOriginAndAwaitSlot()
 	f.execute(removeSlotRecord)
 	f.execute("SELECT pg_drop_replication_slot('lodestar')")
-	saveSurvey := func(disk vfs.FS) {
-		survey, err := SurveyServers(f.Context(), f.config)
+	saveServerProbe := func(disk vfs.FS) {
+		serverProbe, err := ProbeServers(f.Context(), f.config)
 		f.requireNoError(err)
-		f.requireNoError(errors.Join(survey.LoadAnchor(disk, "/origin", 0), SaveSurvey(disk, "/origin", 0, survey)))
+		f.requireNoError(errors.Join(serverProbe.LoadAnchor(disk, "/origin", 0), SaveServerProbe(disk, "/origin", 0, serverProbe)))
 	}
-	f.requireNoError(f.runOtherFleet(saveSurvey))
-	saveSurvey(f.disk)
+	f.requireNoError(f.runOtherFleet(saveServerProbe))
+	saveServerProbe(f.disk)
 	stored, err := loadSlotRecord(f.Context(), f.connect(), "lodestar")
 	f.requireNoError(err)
 	f.requireNoError(rowstore.AccessStore(f.disk, "/origin", 0, func(store *rowstore.Store) error {

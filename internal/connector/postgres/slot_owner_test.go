@@ -122,17 +122,17 @@ func TestCreateLogTakesTheSlotOnlyForALostDirectory(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	f.expectValue("price:{1}", "1.00")
 	f.stopOriginAndAwaitSlot()
-	saveSurvey := func(disk vfs.FS) {
-		survey, err := SurveyServers(f.Context(), f.config)
+	saveServerProbe := func(disk vfs.FS) {
+		serverProbe, err := ProbeServers(f.Context(), f.config)
 		f.requireNoError(err)
-		f.requireNoError(SaveSurvey(disk, "/origin", 0, survey))
+		f.requireNoError(SaveServerProbe(disk, "/origin", 0, serverProbe))
 	}
 	f.expectOtherFleetRefused(func(disk vfs.FS) {
 		_, err := rowstore.BindLog(disk, "/origin", keyspace.NewLogID(11, true))
 		f.requireNoError(err)
-		saveSurvey(disk)
+		saveServerProbe(disk)
 	})
-	f.requireNoError(f.runOtherFleet(saveSurvey))
+	f.requireNoError(f.runOtherFleet(saveServerProbe))
 }
 
 // Each role has its own record, so the second fleet finds none.
@@ -162,12 +162,12 @@ func TestCreateLogTakesTheSlotForABackupWithoutAFleetID(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	f.expectValue("price:{1}", "1.00")
 	f.stopOriginAndAwaitSlot()
-	survey, err := SurveyServers(f.Context(), f.config)
+	serverProbe, err := ProbeServers(f.Context(), f.config)
 	f.requireNoError(err)
-	f.requireNoError(survey.LoadAnchor(f.disk, "/origin", 0))
+	f.requireNoError(serverProbe.LoadAnchor(f.disk, "/origin", 0))
 	f.requireNoError(f.runOtherFleet(func(disk vfs.FS) {
 		_, err := rowstore.BindLog(disk, "/origin", keyspace.NewLogID(11, true))
-		f.requireNoError(errors.Join(err, SaveSurvey(disk, "/origin", 0, survey)))
+		f.requireNoError(errors.Join(err, SaveServerProbe(disk, "/origin", 0, serverProbe)))
 	}))
 }
 
@@ -178,15 +178,15 @@ func TestRefusedFleetIsStillRefusedAfterCreateLog(t *testing.T) {
 			f.expectValue("price:{1}", "1.00")
 			f.stopOriginAndAwaitSlot()
 			f.execute(statement)
-			survey, err := SurveyServers(f.Context(), f.config)
+			serverProbe, err := ProbeServers(f.Context(), f.config)
 			f.requireNoError(err)
-			f.requireNoError(survey.LoadAnchor(f.disk, "/origin", 0)) // A directory of 774188c has a position.
+			f.requireNoError(serverProbe.LoadAnchor(f.disk, "/origin", 0)) // A directory of 774188c has a position.
 			var refusedDisk vfs.FS
 			f.expectOtherFleetRefused(func(disk vfs.FS) { refusedDisk = disk })
 			f.expectOtherFleetRefused(func(disk vfs.FS) {
 				f.requireNoError(disk.RemoveAll("/origin"))
 				_, err := vfs.Clone(refusedDisk, disk, "/origin", "/origin")
-				f.requireNoError(errors.Join(err, SaveSurvey(disk, "/origin", 0, survey)))
+				f.requireNoError(errors.Join(err, SaveServerProbe(disk, "/origin", 0, serverProbe)))
 			})
 		})
 	}

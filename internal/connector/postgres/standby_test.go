@@ -147,9 +147,9 @@ func TestPromotionOfAnUnlistedStandbyStopsEveryResult(t *testing.T) {
 				t.Fatalf("an export's evidence is %v, expected errMissingStandby", err)
 			}
 			f.stopOrigin()
-			survey, err := SurveyServers(t.Context(), f.config)
-			f.requireNoError(errors.Join(err, survey.LoadAnchor(f.disk, "/origin", 0)))
-			if err := survey.AwaitStandbys(t.Context(), f.config); !errors.Is(err, errMissingStandby) {
+			serverProbe, err := ProbeServers(t.Context(), f.config)
+			f.requireNoError(errors.Join(err, serverProbe.LoadAnchor(f.disk, "/origin", 0)))
+			if err := serverProbe.AwaitStandbys(t.Context(), f.config); !errors.Is(err, errMissingStandby) {
 				t.Fatalf("create-log's evidence is %v, expected errMissingStandby", err)
 			}
 			f.startOrigin()

@@ -12,7 +12,7 @@ import (
 	"example.com/lodestar/internal/origin/rowstore"
 )
 
-func TestSurveyReplacesALostLineage(t *testing.T) {
+func TestServerProbeReplacesALostLineage(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	successor := f.startListedStandby()
 	f.requireNoError(f.server.Stop("immediate"))
@@ -22,13 +22,13 @@ func TestSurveyReplacesALostLineage(t *testing.T) {
 	f.stopOriginWithoutLineage()
 
 	f.requireNoError(errors.Join(successor.Stop("fast"), f.server.Resume()))
-	if _, err := SurveyServers(t.Context(), f.config); err == nil || !strings.Contains(err.Error(), "every host of url must reply") {
-		t.Fatalf("SurveyServers returned %v, expected a refusal while the successor is down", err)
+	if _, err := ProbeServers(t.Context(), f.config); err == nil || !strings.Contains(err.Error(), "every host of url must reply") {
+		t.Fatalf("ProbeServers returned %v, expected a refusal while the successor is down", err)
 	}
 	f.requireNoError(successor.Resume())
-	survey, err := SurveyServers(t.Context(), f.config)
+	serverProbe, err := ProbeServers(t.Context(), f.config)
 	f.requireNoError(err)
-	f.requireNoError(errors.Join(SaveSurvey(f.disk, "/origin", 0, survey), successor.Stop("fast")))
+	f.requireNoError(errors.Join(SaveServerProbe(f.disk, "/origin", 0, serverProbe), successor.Stop("fast")))
 	f.startOrigin()
 	f.waitForStatus("superseded by timeline 2")
 	f.requireNoError(errors.Join(f.server.Stop("immediate"), successor.Resume()))
@@ -40,13 +40,13 @@ func TestOldCopyOfALineageAdmitsNoFormerPrimary(t *testing.T) {
 	var known lineage
 	former := probeResult{serverIdentity: serverIdentity{1, 2, 1}}
 	known.recordFollowed(&former)
-	known.recordSurvey(&Survey{primary: probeResult{serverIdentity: serverIdentity{1, 2, 2}}})
+	known.recordServerProbe(&ServerProbe{primary: probeResult{serverIdentity: serverIdentity{1, 2, 2}}})
 	if err := known.recordDiscontinuity(&former, "no position", "lodestar"); !errors.Is(err, errSuperseded) {
 		t.Errorf("error = %v, expected errSuperseded", err)
 	}
 }
 
-func TestSurveyNeedsEachAddressOfOneIPVersion(t *testing.T) {
+func TestServerProbeNeedsEachAddressOfOneIPVersion(t *testing.T) {
 	replied := probeResult{endpoint: endpoint{host: "a", address: "127.0.0.1"}}
 	for silent, expected := range map[endpoint]error{
 		{host: "a", address: "::1"}:       nil,
@@ -96,13 +96,13 @@ func TestCreateLogTellsARestoredPrimaryFromTheFormerOne(t *testing.T) {
 			f.expectValue("price:{1}", "1.00")
 
 			f.stopOrigin()
-			surveyed := restored
+			probed := restored
 			if isFormer {
-				surveyed = f.server
+				probed = f.server
 			}
-			f.requireNoError(errors.Join(restored.Stop("fast"), surveyed.Resume()))
-			f.config.URL = surveyed.GetURL()
-			f.executeAt(surveyed, "UPDATE products SET price = 7")
+			f.requireNoError(errors.Join(restored.Stop("fast"), probed.Resume()))
+			f.config.URL = probed.GetURL()
+			f.executeAt(probed, "UPDATE products SET price = 7")
 			for range 2 { // The second run finds no state.
 				f.runCreateLog()
 			}
@@ -124,14 +124,14 @@ func TestCreateLogTellsARestoredPrimaryFromTheFormerOne(t *testing.T) {
 	}
 }
 
-func TestOnlyTheSurveyedPrimaryMayRepeatTheFormerAnchor(t *testing.T) {
-	f, survey := &testFleet{T: t, disk: vfs.NewMem()}, &Survey{primary: probeResult{serverIdentity: serverIdentity{1, 1, 1}}, anchor: cdc.Position{Sequence: 400, Stamp: 9}}
-	f.requireNoError(errors.Join(Create(f.disk, "/origin", 0), SaveSurvey(f.disk, "/origin", 0, survey)))
+func TestOnlyTheProbedPrimaryMayRepeatTheFormerAnchor(t *testing.T) {
+	f, serverProbe := &testFleet{T: t, disk: vfs.NewMem()}, &ServerProbe{primary: probeResult{serverIdentity: serverIdentity{1, 1, 1}}, anchor: cdc.Position{Sequence: 400, Stamp: 9}}
+	f.requireNoError(errors.Join(Create(f.disk, "/origin", 0), SaveServerProbe(f.disk, "/origin", 0, serverProbe)))
 	f.requireNoError(rowstore.AccessStore(f.disk, "/origin", 0, func(store *rowstore.Store) error {
 		stored, err := openLineageStore(store)
 		f.requireNoError(err)
 		var cursor cdc.Cursor
-		for index, expected := range []cdc.Position{survey.anchor, {}} {
+		for index, expected := range []cdc.Position{serverProbe.anchor, {}} {
 			server := &probeResult{serverIdentity: serverIdentity{1, 1, int64(index) + 1}}
 			cursor = stored.current.restoreCursor(cursor, server, &slotFacts{ConfirmedLSN: new(pglogrepl.LSN(300)), FlushedLSN: 500})
 			if cursor.Anchor != expected {

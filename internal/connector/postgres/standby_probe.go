@@ -13,11 +13,11 @@ import (
 	"example.com/lodestar/internal/config"
 )
 
-// surveyAcknowledgementTimeout leaves time for a login to each host of url.
-const surveyAcknowledgementTimeout = 5 * time.Second
+// probeAcknowledgementTimeout leaves time for a login to each host of url.
+const probeAcknowledgementTimeout = 5 * time.Second
 
-// AwaitStandbys returns nil once every promotable standby has flushed the earlier commits of the surveyed primary. It follows LoadAnchor.
-func (s *Survey) AwaitStandbys(ctx context.Context, c *config.Postgres) error {
+// AwaitStandbys returns nil once every promotable standby has flushed the earlier commits of the probed primary. It follows LoadAnchor.
+func (s *ServerProbe) AwaitStandbys(ctx context.Context, c *config.Postgres) error {
 	if c.IsFenced() {
 		return nil
 	}
@@ -54,7 +54,7 @@ func (s *Survey) AwaitStandbys(ctx context.Context, c *config.Postgres) error {
 // pollMessages stands in for a session's markers. It commits messages until the first is acknowledged.
 func (m *standbyMonitor) pollMessages(ctx context.Context, reader *senderReader) error {
 	var firstLSN pglogrepl.LSN
-	for deadline := time.Now().Add(surveyAcknowledgementTimeout); time.Now().Before(deadline); {
+	for deadline := time.Now().Add(probeAcknowledgementTimeout); time.Now().Before(deadline); {
 		var message struct{ LSN pglogrepl.LSN }
 		if err := queryObject(ctx, reader.conn, &message, "SELECT pg_logical_emit_message(true, 'lodestar', 'create-log') - '0/0' AS lsn"); err != nil {
 			return err

@@ -16,8 +16,8 @@ import (
 	"example.com/lodestar/internal/origin/rowstore"
 )
 
-// Survey holds a reply from every host of the URL. It replaces what a lost lineage knew about former primaries.
-type Survey struct {
+// ServerProbe holds a reply from every host of the URL. It replaces what a lost lineage knew about former primaries.
+type ServerProbe struct {
 	results []probeResult
 	primary probeResult
 	// anchor and standbys start from what LoadAnchor found.
@@ -27,8 +27,8 @@ type Survey struct {
 	slotOwner rowstore.FleetID
 }
 
-// SurveyServers fails unless every host replies, because a silent one may have succeeded the others.
-func SurveyServers(ctx context.Context, c *config.Postgres) (*Survey, error) {
+// ProbeServers fails unless every host replies, because a silent one may have succeeded the others.
+func ProbeServers(ctx context.Context, c *config.Postgres) (*ServerProbe, error) {
 	endpoints, err := resolveEndpoints(ctx, c)
 	if err != nil {
 		return nil, err
@@ -47,7 +47,7 @@ func SurveyServers(ctx context.Context, c *config.Postgres) (*Survey, error) {
 		return nil, err
 	}
 	slotOwner, err := loadSlotOwner(ctx, c)
-	return &Survey{results: results, primary: primary, slotOwner: slotOwner}, err
+	return &ServerProbe{results: results, primary: primary, slotOwner: slotOwner}, err
 }
 
 // checkHostsReplied requires all of a host's IPv4 addresses or all of its IPv6 addresses, which lead to the same servers.
@@ -75,7 +75,7 @@ func checkHostsReplied(results []probeResult) (err error) {
 
 // LoadAnchor reads the position and the standbys of the stopped origin of shard in directory, before rowstore.Renumber deletes it.
 // A lost directory or an undecodable state has none, and create-log replaces both.
-func (s *Survey) LoadAnchor(fs vfs.FS, directory string, shard keyspace.Shard) error {
+func (s *ServerProbe) LoadAnchor(fs vfs.FS, directory string, shard keyspace.Shard) error {
 	err := rowstore.ReadStore(fs, directory, shard, func(store *rowstore.Store) error {
 		var saved state
 		encoded, err := store.LoadState()
@@ -97,16 +97,16 @@ func (s *Survey) LoadAnchor(fs vfs.FS, directory string, shard keyspace.Shard) e
 	return err
 }
 
-// SaveSurvey adds survey to the lineage of the stopped origin of shard in directory.
-func SaveSurvey(fs vfs.FS, directory string, shard keyspace.Shard, survey *Survey) error {
+// SaveServerProbe adds probe to the lineage of the stopped origin of shard in directory.
+func SaveServerProbe(fs vfs.FS, directory string, shard keyspace.Shard, serverProbe *ServerProbe) error {
 	return rowstore.AccessStore(fs, directory, shard, func(store *rowstore.Store) error {
-		if err := keepFleetID(store, survey); err != nil {
+		if err := keepFleetID(store, serverProbe); err != nil {
 			return err
 		}
 		stored, err := openLineageStore(store)
 		if err != nil {
 			return err
 		}
-		return stored.applyChange(func(l *lineage) { l.recordSurvey(survey) })
+		return stored.applyChange(func(l *lineage) { l.recordServerProbe(serverProbe) })
 	})
 }
