@@ -12,6 +12,7 @@ import (
 	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/status"
+	"example.com/lodestar/internal/verify/knownissue"
 )
 
 // SQL shows the xmin of a frozen row unchanged, so its age is negative for half of each cycle of transaction IDs.
@@ -82,6 +83,35 @@ func TestPartitionNeedsAnIndexInTheOrderOfTheKey(t *testing.T) {
 	f.expectReadRowsAtMost(f.openRowReader().conn, f.awaitFamily("stock").BuildLookup([][]string{{"1", "1", "1"}, {"1", "100", "1"}}), 2)
 	if progress := f.scanUntil(new(status.WarmRequest), isScanComplete); progress.RowCount != 101 {
 		t.Errorf("the scan read %d rows, expected 101", progress.RowCount)
+	}
+}
+
+// The origin's description of the table is then older than the partition's indexes.
+func TestLookupReadsNoRowOfAPartitionThatHasJustLostTheOrderOfTheKey(t *testing.T) {
+	const attach = "ALTER TABLE stock_west ATTACH PARTITION stock_1 FOR VALUES IN (1);"
+	for name, test := range map[string]struct{ schema, statement string }{
+		"attached partition": {statement: attach},
+		"dropped index":      {attach + "CREATE UNIQUE INDEX ordered ON stock_1 (site, sku DESC, size)", "DROP INDEX ordered"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, `CREATE TABLE stock (site int, sku int, size int, quantity int) PARTITION BY LIST (site);
+				CREATE TABLE stock_west PARTITION OF stock DEFAULT PARTITION BY LIST (site);
+				CREATE UNIQUE INDEX ON stock (site, sku DESC, size); CREATE INDEX ON stock (site, size);
+				CREATE TABLE stock_1 (LIKE stock, PRIMARY KEY (site, sku, size));
+				INSERT INTO stock_1 VALUES (1, 0, 0, 0); ANALYZE stock_1; INSERT INTO stock_1 SELECT 1, sku, 1, sku FROM generate_series(1, 100) sku;`+test.schema,
+				config.PostgresTable{Keys: "stock:<site>:<sku>:<size>", Table: "stock", ValueColumn: "quantity"})
+			family, catalog := f.awaitFamily("stock"), f.openRowReader()
+			f.execute(test.statement)
+			var symptom error
+			for _, keys := range [][][]string{{{"1", "100", "1"}}, {{"1", "100", "1"}, {"1", "99", "1"}}} {
+				var err error
+				readCount := f.countRowsRead(catalog, false, func() { err = catalog.queryRows(t.Context(), family, family.BuildLookup(keys), func([][]byte) {}) })
+				if readCount > 0 || !errors.Is(err, cdc.ErrSchemaChanged) {
+					symptom = errors.Join(fmt.Errorf("the lookup of %d keys read %d rows, expected none and a refusal", len(keys), readCount), err)
+				}
+			}
+			knownissue.ExpectFailure(t, symptom)
+		})
 	}
 }
 

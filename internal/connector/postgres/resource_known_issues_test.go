@@ -7,6 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/connector/postgres/mapping"
 	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/verify/knownissue"
 )
@@ -46,6 +50,33 @@ func TestManyMissesOfALockedPartitionRefuseNoMissOfAnother(t *testing.T) {
 	symptom := f.backend.ReadRows(keys, skipReservation)[len(keys)-1].Err
 	if symptom != nil && !hasCode(symptom, codeLockNotAvailable) {
 		t.Fatal(symptom)
+	}
+	knownissue.ExpectFailure(t, symptom)
+}
+
+// The test observes the cause, because the timeout needs hundreds of MB and depends on the machine.
+func TestQueryLeavesALargeCompressedJSONValueInTheServer(t *testing.T) {
+	f := startFleet(t, fmt.Sprintf("CREATE TABLE pages (id int PRIMARY KEY, body jsonb); INSERT INTO pages VALUES (1, to_jsonb(repeat('x', %d)))", 2*mapping.MaxRowBytes),
+		config.PostgresTable{Keys: "body:<id>", Table: "pages", ValueColumn: "body"})
+	query := f.awaitFamily("body").BuildLookup([][]string{{"1"}})
+	result := f.openRowReader().conn.ExecParams(t.Context(), "SELECT octet_length(body::text) FROM ("+query.Text+") queried (id, body)", query.Arguments, query.Types, nil, nil).Read()
+	f.requireNoError(result.Err)
+	var symptom error
+	if byteCount := result.Rows[0][0]; byteCount != nil {
+		symptom = fmt.Errorf("the query returns a value of %s bytes, expected NULL", byteCount)
+	}
+	knownissue.ExpectFailure(t, symptom)
+}
+
+func TestLargeRowWithALongKeyCausesNoGap(t *testing.T) {
+	f := startFleet(t, "CREATE TABLE pages (body text, id text PRIMARY KEY, price int); INSERT INTO pages VALUES ('', 'short', 1)",
+		config.PostgresTable{Keys: "price:<id>", Table: "pages", ValueColumn: "price"})
+	f.expectValue("price:short", "1")
+	f.execute(fmt.Sprintf("INSERT INTO pages VALUES (repeat('x', %d), repeat('k', 5000), 1); UPDATE pages SET price = 2 WHERE id = 'short'", mapping.MaxRowBytes-1000))
+	f.expectOnlyAGap("price:short", "1", "2")
+	var symptom error
+	if gapCount := testutil.ToFloat64(f.backend.Metrics.Gaps); gapCount > 0 {
+		symptom = fmt.Errorf("the gap count is %v, expected 0", gapCount)
 	}
 	knownissue.ExpectFailure(t, symptom)
 }

@@ -72,36 +72,21 @@ func (f *Family) BuildDescription() string {
 	return text
 }
 
-// listPartitionIndexConditions omits a partition's only index on the key's columns unless it has ChecksXmin, because the partition keeps it while the table does.
+// listPartitionIndexConditions omits an index without ChecksXmin, because a partition keeps its index while the table does.
 func (f *Family) listPartitionIndexConditions() (conditions []string) {
 	keyIndex := f.findKeyIndex()
 	for _, member := range f.Table.Members {
-		if index := member.findIndexInOrderOf(keyIndex); member.IsPartition && index != nil && (index.ChecksXmin || member.hasDuplicateOf(index)) {
+		if index := member.findIndexInOrderOf(keyIndex); member.IsPartition && index != nil && index.ChecksXmin {
 			conditions = append(conditions, buildUsableIndexCondition(fmt.Sprintf("'%d'", member.ID), index))
 		}
 	}
 	return conditions
 }
 
-// hasDuplicateOf reports whether another index of m has the columns of index. That one may be the attached one, so that index can be dropped.
-func (m *Member) hasDuplicateOf(index *Index) bool {
-	return slices.ContainsFunc(m.Indexes, func(other Index) bool { return other.Name != index.Name && slices.Equal(other.Columns, index.Columns) })
-}
-
-// buildNewPartitionsCondition is true if each partition that f does not know has an index like the key's. Unlike pg_partition_tree, it locks no partition.
-func (f *Family) buildNewPartitionsCondition() string {
-	return fmt.Sprintf("(WITH RECURSIVE tree (id) AS (SELECT %s::regclass::oid UNION ALL SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = id)) FROM tree)"+
-		" SELECT bool_and(id = ANY ('%s'::oid[]) OR %s) FROM tree)",
-		quoteLiteral(f.TableName), FormatNumbers(f.Table.ListMemberIDs()), buildUsableIndexCondition("tree.id", f.findKeyIndex()))
-}
-
 // buildGuardedLimit returns a LIMIT that fails, before any row is read, if the planner could not use the key's index, or if one of conditions is false.
 func (f *Family) buildGuardedLimit(rowCount int, conditions ...string) string {
 	conditions = append(conditions, buildUsableIndexCondition(quoteLiteral(f.TableName)+"::regclass", f.findKeyIndex()))
 	conditions = append(conditions, f.listPartitionIndexConditions()...)
-	if f.Table.FindMember(f.Table.ID).Kind == kindPartitioned {
-		conditions = append(conditions, f.buildNewPartitionsCondition())
-	}
 	return fmt.Sprintf(" LIMIT (SELECT CASE WHEN %s THEN %d ELSE current_setting('%s')::int END)", strings.Join(conditions, " AND "), rowCount, UnboundedReadMessage)
 }
 
