@@ -112,3 +112,4 @@ issues:
 
 run:
   allow-parallel-runners: true
+  build-tags: [kubernetes]

@@ -27,7 +27,8 @@ paths:
       operationId: getKey
       summary: Read a key
       parameters:
-        - name: min_version
+        - &minVersion
+          name: min_version
           in: query
           description: Return this version or a later one, fresh. A version that does not exist is a 400.
           schema: { $ref: "#/components/schemas/Version" }
@@ -63,7 +64,10 @@ paths:
     put:
       operationId: setKey
       summary: Write a key through to the origin
-      description: Writes are unconditional, and keys do not expire.
+      description: Keys do not expire. A request may have one of the two conditions.
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+        - { name: If-None-Match, in: header, description: "Write only if the key has no value (`*`), or none with one of up to 16 ETags.", schema: { type: string } }
       requestBody:
         description: The value, up to 1 MiB.
         content: *value
@@ -74,6 +78,9 @@ paths:
         "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/Unauthenticated" }
         "403": { $ref: "#/components/responses/Forbidden" }
+        "412": &unmet
+          description: The key does not meet the condition, so nothing was written.
+          content: { text/plain: { schema: { type: string } } }
         "413": { $ref: "#/components/responses/TooLarge" }
         "414": { $ref: "#/components/responses/TooLarge" }
         "421": { $ref: "#/components/responses/WrongShard" }
@@ -83,8 +90,11 @@ paths:
     delete:
       operationId: deleteKey
       summary: Delete a key at the origin
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
       responses:
         "200": *written
+        "412": *unmet
         "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/Unauthenticated" }
         "403": { $ref: "#/components/responses/Forbidden" }
@@ -132,11 +142,48 @@ paths:
         "415": { $ref: "#/components/responses/Invalid" }
         "503": { $ref: "#/components/responses/Refused" }
         default: { $ref: "#/components/responses/Other" }
+  /v1/lists/{key}:
+    get:
+      operationId: getList
+      summary: Read a list and its children
+      description: min_version applies only to the list. A list without children has no results.
+      parameters:
+        - { name: key, in: path, required: true, schema: { type: string, minLength: 1 }, example: "variants:{42}" }
+        - *minVersion
+        - $ref: "#/components/parameters/Strict"
+        - $ref: "#/components/parameters/AllowStale"
+      responses:
+        "200":
+          description: The list's version, and one result per child, with its key. They are not from one snapshot.
+          headers: { Lodestar-Node: *node }
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [version, state, source, results]
+                properties:
+                  version: { $ref: "#/components/schemas/Version" }
+                  state: { $ref: "#/components/schemas/State" }
+                  source: { $ref: "#/components/schemas/Source" }
+                  results: { type: array, maxItems: 4095, items: { $ref: "#/components/schemas/KeyResult" } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/Unauthenticated" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "414": { $ref: "#/components/responses/TooLarge" }
+        "421": { $ref: "#/components/responses/WrongShard" }
+        "503": { $ref: "#/components/responses/Refused" }
+        default: { $ref: "#/components/responses/Other" }
 components:
   securitySchemes:
     token: { type: http, scheme: bearer }
     password: { type: http, scheme: basic }
   parameters:
+    IfMatch:
+      name: If-Match
+      in: header
+      description: Write only if the key has any value (`*`), or one with one of up to 16 ETags.
+      schema: { type: string }
     Strict:
       name: strict
       in: query
@@ -166,6 +213,7 @@ components:
       additionalProperties: false
       required: [status, version, state, source, value]
       properties:
+        key: &childKey { type: string, description: Set only for the child of a list. }
         status: { type: integer, enum: [200] }
         version: { $ref: "#/components/schemas/Version" }
         state: { $ref: "#/components/schemas/State" }
@@ -176,6 +224,7 @@ components:
       additionalProperties: false
       required: [status, version, state, source]
       properties:
+        key: *childKey
         status: { type: integer, enum: [404] }
         version: { $ref: "#/components/schemas/Version" }
         state: { $ref: "#/components/schemas/State" }
@@ -185,6 +234,7 @@ components:
       additionalProperties: false
       required: [status, error]
       properties:
+        key: *childKey
         status:
           type: integer
           enum: [400, 413, 421, 503]

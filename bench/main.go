@@ -15,6 +15,7 @@ import (
 	_ "example.com/lodestar/bench/goclient"
 	_ "example.com/lodestar/bench/hitratio"
 	_ "example.com/lodestar/bench/httpread"
+	_ "example.com/lodestar/bench/lists"
 	_ "example.com/lodestar/bench/reads"
 )
 

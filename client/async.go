@@ -14,12 +14,11 @@ var resultsPool = sync.Pool{New: func() any { return new([]KeyResult) }}
 // handle is called exactly once, on another goroutine. The results and their values are
 // valid only until it returns. The handlers of other calls may wait for it, so it should not block.
 func (c *Client) StartMGet(ctx context.Context, keys []string, handle func(results []KeyResult), options ...ReadOption) {
-	call, err := c.prepareCall(ctx, &request{readOptions: mergeReadOptions(options)}, keys)
+	call, err := c.prepareCall(ctx, &request{readOptions: mergeReadOptions(options)}, keys, handle)
 	if err != nil {
 		go reportFailure(handle, len(keys), err)
 		return
 	}
-	call.handle = handle
 	if ctx.Done() == nil {
 		call.executor.PostAsync(&call.start)
 		return

@@ -20,6 +20,8 @@ const (
 	maxPooledValueBytes = 64 << 10
 	// typicalValueBytes per key are allocated by the caller, so that a turn rarely has to.
 	typicalValueBytes = 128
+	// answeredKeySize stands in call.keySizes for a key that the near cache has answered.
+	answeredKeySize = -1
 )
 
 // request is what one invocation of Get, MGet, Set or Delete does to each of its keys.
@@ -27,6 +29,7 @@ type request struct {
 	kind        frontend.Operation
 	readOptions native.ReadOptions
 	value       []byte
+	condition   *keyspace.Condition
 }
 
 // call is the memory for one request. The turns of its executor own it from start until finish.
@@ -43,6 +46,8 @@ type call struct {
 	// keys holds the bytes of the keys whose size is valid.
 	keys     []byte
 	keySizes []int
+	// isAnswered is true if the near cache has answered every key.
+	isAnswered bool
 	// pending is nil once all operations have ended.
 	pending *operationSet
 	answers []answer
@@ -68,7 +73,7 @@ func (c *Client) selectLimiter(request *request) *callLimiter {
 }
 
 // prepareCall returns a call that must be started and then released, or why it cannot start.
-func (c *Client) prepareCall(ctx context.Context, request *request, keys []string) (*call, error) {
+func (c *Client) prepareCall(ctx context.Context, request *request, keys []string, handle func([]KeyResult)) (*call, error) {
 	if err := cmp.Or(keyspace.CheckKeyCount(len(keys)), ctx.Err()); err != nil {
 		return nil, err
 	}
@@ -76,7 +81,7 @@ func (c *Client) prepareCall(ctx context.Context, request *request, keys []strin
 		return nil, err
 	}
 	call := c.callPool.Get().(*call)
-	call.executor = c.selectExecutor()
+	call.executor, call.handle = c.selectExecutor(), handle
 	call.request, call.deadline, call.keys, call.keySizes = *request, 0, call.keys[:0], call.keySizes[:0]
 	if contextDeadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		// The margin lets the context end first, so that the caller gets its error and not a node's.
@@ -90,6 +95,7 @@ func (c *Client) prepareCall(ctx context.Context, request *request, keys []strin
 	}
 	call.answers = slices.Grow(call.answers[:0], len(keys))[:len(keys)]
 	call.values = slices.Grow(call.values, len(keys)*typicalValueBytes)
+	call.isAnswered = c.nearCache != nil && request.kind == frontend.OperationRead && !request.readOptions.IsStrict && c.nearCache.answerReads(call)
 	return call, nil
 }
 
@@ -102,13 +108,15 @@ func (c *call) release() {
 
 // runCall performs request on keys, and appends a result for each to results.
 func (c *Client) runCall(ctx context.Context, request *request, keys []string, results []KeyResult) []KeyResult {
-	call, err := c.prepareCall(ctx, request, keys)
+	call, err := c.prepareCall(ctx, request, keys, nil)
 	if err != nil {
 		return appendFailures(results, len(keys), err)
 	}
 	defer c.selectLimiter(request).finishCall(len(keys))
-	call.executor.Post(&call.start)
-	call.wait(ctx)
+	if !call.isAnswered {
+		call.executor.Post(&call.start)
+		call.wait(ctx)
+	}
 	prefetch.Slice(call.values)
 	results = call.appendResults(results)
 	call.detachValues(results)

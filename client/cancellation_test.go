@@ -28,8 +28,8 @@ func TestCancellationDoesNotReachAnotherClient(t *testing.T) {
 		first, second := fleet.connectClient(Options{}), fleet.connectClient(Options{})
 		fleet.nodes[0].Evict(keys[0])
 		fleet.nodes[0].SetHolding(true)
-		canceled, _ := first.prepareCall(t.Context(), new(request), keys)
-		unrelated, _ := second.prepareCall(t.Context(), new(request), []string{keys[1], keys[1]})
+		canceled, _ := first.prepareCall(t.Context(), new(request), keys, nil)
+		unrelated, _ := second.prepareCall(t.Context(), new(request), []string{keys[1], keys[1]}, nil)
 		canceled.executor.Post(&canceled.start)
 		time.Sleep(2 * localRoundTrip)
 

@@ -2,8 +2,8 @@
 //
 // A Client sends each call to a gateway of its region or, if there is none, each key
 // to its owner. It batches the requests of concurrent callers, and moves reads elsewhere
-// when a server fails or stalls. It keeps no cache, and it never resends a write that
-// may have reached a server.
+// when a server fails or stalls. It keeps no cache unless Options.NearCacheBytes is set,
+// and it never resends a write that may have reached a server.
 package client
 
 import (
@@ -44,6 +44,8 @@ type Client struct {
 	operationSetPools         []sync.Pool
 	readLimiter, writeLimiter callLimiter
 	timeoutError              error
+	// nearCache is nil unless Options.NearCacheBytes is set.
+	nearCache *nearCache
 }
 
 // New connects to the fleet. ctx bounds only this call. New fails if no address
@@ -53,6 +55,9 @@ func New(ctx context.Context, options Options) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{options: options, startedAt: time.Now(), timeoutError: newTimeoutError(options.Timeout)}
+	if options.NearCacheBytes > 0 {
+		c.nearCache = newNearCache(options.NearCacheBytes, c.readClock)
+	}
 	waitForTurn := func() { c.selectExecutor().PostAndWait(func(clock.Instant) {}) }
 	c.callPool.New, c.readLimiter.waitForTurn, c.writeLimiter.waitForTurn = c.newCall, waitForTurn, waitForTurn
 	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
@@ -60,8 +65,8 @@ func New(ctx context.Context, options Options) (*Client, error) {
 	startupDeadline, _ := ctx.Deadline()
 	c.driver = router.NewDriver(router.Config{
 		Seeds: options.Addrs, Region: options.Region, UsesGateways: !options.BypassesGateways, StartupTimeout: time.Until(startupDeadline),
-		Credentials: native.Credentials{Username: options.Username, Password: options.Password},
-		Timeout:     options.Timeout, MaxPendingKeys: options.MaxPendingKeys, MaxPendingWriteBytes: options.MaxPendingWriteBytes,
+		Credentials: native.Credentials{Username: options.Username, Password: options.Password}, NeedsEvidence: c.nearCache != nil,
+		Timeout: options.Timeout, MaxPendingKeys: options.MaxPendingKeys, MaxPendingWriteBytes: options.MaxPendingWriteBytes,
 	}, router.DriverOptions{Dial: options.Dial, GetTLSConfig: func() *tls.Config { return options.TLSConfig }, Now: c.readClock})
 	c.selectExecutor, c.operationSetPools = c.driver.SelectExecutor, make([]sync.Pool, len(c.driver.Executors))
 	if err := c.waitForStartup(ctx); err != nil {
@@ -125,25 +130,28 @@ func (c *Client) MGet(ctx context.Context, keys []string, options ...ReadOption)
 // Set writes value through to the origin. It does not retain value. If the error
 // is an *UnknownWriteError, the write may apply; after any other error it does not.
 func (c *Client) Set(ctx context.Context, key string, value []byte) (WriteResult, error) {
-	if err := keyspace.CheckValueSize(len(value)); err != nil {
-		return WriteResult{}, err
-	}
-	return c.writeKey(ctx, frontend.OperationSet, key, value)
+	return c.writeKey(ctx, key, &request{kind: frontend.OperationSet, value: value})
 }
 
 // Delete deletes key at the origin. Its errors are those of Set.
 func (c *Client) Delete(ctx context.Context, key string) (WriteResult, error) {
-	return c.writeKey(ctx, frontend.OperationDelete, key, nil)
+	return c.writeKey(ctx, key, &request{kind: frontend.OperationDelete})
 }
 
-func (c *Client) writeKey(ctx context.Context, kind frontend.Operation, key string, value []byte) (WriteResult, error) {
-	result := c.runCall(ctx, &request{kind: kind, value: value}, []string{key}, make([]KeyResult, 0, 1))[0]
-	existed := kind == frontend.OperationDelete && result.Exists
+func (c *Client) writeKey(ctx context.Context, key string, write *request) (WriteResult, error) {
+	if err := keyspace.CheckValueSize(len(write.value)); err != nil {
+		return WriteResult{}, err
+	}
+	result := c.runCall(ctx, write, []string{key}, make([]KeyResult, 0, 1))[0]
+	existed := write.kind == frontend.OperationDelete && result.Exists
 	return WriteResult{Version: result.Version, Node: result.Node, Existed: existed}, result.Err
 }
 
 // Close fails the pending operations and closes all connections. It returns nil.
 func (c *Client) Close() error {
 	c.driver.Close()
+	if c.nearCache != nil {
+		c.nearCache.copies.Clear()
+	}
 	return nil
 }

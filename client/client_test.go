@@ -124,7 +124,12 @@ func TestSimultaneousCallers(t *testing.T) {
 }
 
 func checkSimultaneousCallers(t *testing.T) {
-	const callerCount = 50_000
+	// The nodes share the callers' threads, and are dead after router.DeadTimeout of silence.
+	// Under the race detector, a caller takes six times the CPU.
+	callerCount := 50_000
+	if testsize.IsRaceEnabled {
+		callerCount /= 6
+	}
 	nodes, client := startSocketFleet(t, 2)
 	for _, node := range nodes {
 		node.Put("a", "1")

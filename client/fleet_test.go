@@ -44,6 +44,8 @@ type testNode struct {
 	// Tests set authenticator and tlsConfig before a client connects.
 	authenticator *auth.Authenticator
 	tlsConfig     *tls.Config
+	// maxVersion, unless 0, makes the node one of an earlier release.
+	maxVersion native.Version
 	// isPaused holds back all bytes in both directions, as SIGSTOP does.
 	isPaused     atomic.Bool
 	segmentCount atomic.Int64 // socket writes that clients made
@@ -86,12 +88,17 @@ func (n *testNode) serveConn(socket net.Conn) {
 	commands := make([]byte, 256)
 	size, err := conn.Read(commands)
 	version := native.Version2
-	if strings.HasSuffix(string(commands[:size]), native.FormatUpgradeCommand(native.Version3)) {
-		version = native.Version3
+	for version < native.LatestVersion && !strings.HasSuffix(string(commands[:size]), native.FormatUpgradeCommand(version)) {
+		version++
 	}
 	authCommand, isUpgrade := strings.CutSuffix(string(commands[:size]), native.FormatUpgradeCommand(version))
 	if err != nil || !isUpgrade {
 		return
+	}
+	if n.maxVersion != 0 && version > n.maxVersion {
+		_, _ = io.WriteString(conn, "-ERR native protocol version is 5, expected 2 to 4\r\n")
+		_, _ = conn.Read(commands)
+		version = n.maxVersion
 	}
 	grant, replies := n.authenticator.GetAnonymousGrant(), native.UpgradeReply
 	if lines := strings.Split(authCommand, "\r\n"); len(lines) > 1 {

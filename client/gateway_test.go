@@ -189,3 +189,19 @@ func TestSilentGatewaysCauseNoDialsToNodesAtFirst(t *testing.T) {
 		}
 	})
 }
+
+func TestNoReadIsRefusedWhenEveryGatewayDiesAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startGatewayFleet(t)
+		client, key := fleet.connectClient(Options{}), fleet.putKeys(1)[0]
+		time.Sleep(settleTime)
+		for _, gateway := range fleet.gateways {
+			gateway.crash()
+		}
+		for range 100 {
+			if _, err := client.Get(t.Context(), key); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}

@@ -83,6 +83,7 @@ func TestGrowingQueueDoesNotEndTheRounds(t *testing.T) {
 }
 
 func TestIndependentCallsStayInRoundsAtFullWidth(t *testing.T) {
+	testsize.SkipIfShort(t)
 	for _, spacing := range []time.Duration{50 * time.Microsecond, 200 * time.Microsecond} {
 		synctest.Test(t, func(t *testing.T) {
 			fleet := startFleet(t, 1, 133)
@@ -99,6 +100,7 @@ func TestIndependentCallsStayInRoundsAtFullWidth(t *testing.T) {
 }
 
 func TestRoundsFollowANodesNumberOfSenders(t *testing.T) {
+	testsize.SkipIfShort(t)
 	synctest.Test(t, func(t *testing.T) {
 		fleet := startFleet(t, 1, 1)
 		keys, node := fleet.putKeys(1), fleet.nodes[0]

@@ -56,16 +56,19 @@ func (c *call) submitOperations(now clock.Instant) {
 	set.operations, set.submitted = slices.Grow(set.operations[:0], len(c.keySizes))[:len(c.keySizes)], set.submitted[:0]
 	prefetch.Slice(c.keys)
 	prefetch.Slice(set.operations)
-	keys := c.keys
+	keys, isLowPriority := c.keys, c.client.nearCache != nil && c.client.nearCache.session.IsLowPriority()
 	for index, size := range c.keySizes {
+		if size == answeredKeySize {
+			continue
+		}
 		if size > keyspace.MaxKeyBytes {
 			c.answers[index] = answer{err: new(keyspace.CheckKeySize(size))}
 			continue
 		}
 		o := &set.operations[index]
 		o.call, o.answer, o.Handler, o.Key, o.Deadline = c, &c.answers[index], o, keys[:size], c.deadline
-		o.Kind, o.ReadOptions, o.Value = c.request.kind, c.request.readOptions, c.request.value
-		keys = keys[size:]
+		o.Kind, o.ReadOptions, o.Value, o.IsLowPriority = c.request.kind, c.request.readOptions, c.request.value, isLowPriority
+		o.Condition, keys = c.request.condition, keys[size:]
 		set.submitted = append(set.submitted, &o.Operation)
 	}
 	c.pending, c.remainingCount = set, len(set.submitted)+1
@@ -101,10 +104,18 @@ func (o *operation) HandleOutcome(outcome *router.Outcome) {
 	a.value, a.err, o.Value = nil, nil, nil
 	a.version, a.node, a.receivedAt = outcome.Version, outcome.Node, outcome.ReceivedAt
 	a.exists, a.isStale, a.source = outcome.Exists, outcome.IsStale, outcome.Source
-	if outcome.Status != frontend.StatusOK {
+	switch {
+	case outcome.Status != frontend.StatusOK:
 		a.err = new(o.newError(outcome))
-	} else if outcome.Exists {
+	case outcome.IsUnmet:
+		a.err, a.version = &ErrConditionFailed, 0
+	case outcome.Exists && o.ReadsChildren && outcome.Connection.GetVersion() < native.Version5:
+		a.value = o.call.copyValue(native.AppendBundleStart(nil, outcome.Value))
+	case outcome.Exists:
 		a.value = o.call.copyValue(outcome.Value)
+	}
+	if near := o.call.client.nearCache; near != nil && outcome.Status == frontend.StatusOK {
+		near.recordOutcome(&o.Operation, outcome)
 	}
 	o.call.countDown()
 }

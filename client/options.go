@@ -42,6 +42,11 @@ type Options struct {
 	// MaxPendingWriteBytes bounds the values that await an acknowledgement. The
 	// default is 64 MiB.
 	MaxPendingWriteBytes int
+	// NearCacheBytes, unless 0, is the memory for copies of hot keys, at least 1 MiB. A copy answers
+	// reads for up to 1 s, within the staleness bound, and never hides this client's own writes. It is off by
+	// default, because others' writes then show later, and Result.Node is empty for a hit. Set it where a process
+	// reads the same keys several times a second. See journal/decisions/near-cache.md.
+	NearCacheBytes int
 }
 
 func (o *Options) applyDefaults() error {
@@ -55,6 +60,9 @@ func (o *Options) applyDefaults() error {
 	}
 	if o.Username != "" && o.Password == "" {
 		return fmt.Errorf("lodestar: Options.Password is empty, expected the password of Options.Username (%q)", o.Username)
+	}
+	if o.NearCacheBytes != 0 && o.NearCacheBytes < minNearCacheBytes {
+		return fmt.Errorf("lodestar: Options.NearCacheBytes is %d, expected 0 or at least %d", o.NearCacheBytes, minNearCacheBytes)
 	}
 	return errors.Join(
 		applyDefault("Timeout", &o.Timeout, router.DefaultTimeout),

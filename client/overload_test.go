@@ -10,6 +10,7 @@ import (
 
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // offerPages starts a page each millisecond, and returns the number of keys that were answered.
@@ -39,6 +40,7 @@ func refuseAll(node *testNode, keys []string, code RefusalCode) {
 }
 
 func TestSilentRegionFailsOverWithin160Milliseconds(t *testing.T) {
+	testsize.SkipIfShort(t)
 	synctest.Test(t, func(t *testing.T) {
 		const nodesPerRegion = 64
 		fleet := startFleet(t, 2, nodesPerRegion)

@@ -8,6 +8,7 @@ import (
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // reportQueue makes the node report a standing queue for the rest of the test.
@@ -32,6 +33,7 @@ func TestOnlyAFewBusyNodesAreAvoided(t *testing.T) {
 
 // A region of full size has long rounds, and nearly always has some node with a queue.
 func TestLargeSilentRegionWithABusyNodeFailsOverWithin130Milliseconds(t *testing.T) {
+	testsize.SkipIfShort(t)
 	for _, faultAt := range []time.Duration{300 * time.Millisecond, 309 * time.Millisecond, 318 * time.Millisecond} {
 		t.Run(fmt.Sprint(faultAt), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

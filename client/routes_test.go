@@ -1,8 +1,6 @@
 package client
 
 import (
-	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -87,52 +85,6 @@ func TestClientFollowsPlacement(t *testing.T) {
 		fleet.publishPlacement(2, fleet.nodes[:1])
 		time.Sleep(settleTime)
 		requireAnswerFrom(t, client, keys[0], "r0-0")
-	})
-}
-
-func TestOnlyHotKeyIsSpread(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		fleet := startFleet(t, 2, 4)
-		keys := fleet.putKeys(1000)
-		hotKey := fleet.putKey("hot", fleet.nodes[0], "1")
-		client := fleet.connectClient(Options{})
-		random := rand.New(rand.NewPCG(1, 2))
-		readPages := func(hotCount int) map[string]int {
-			hotCountByNode := map[string]int{}
-			for range 400 {
-				page := make([]string, 24)
-				for index := range page {
-					if page[index] = keys[random.IntN(len(keys))]; index < hotCount {
-						page[index] = hotKey
-					}
-				}
-				results, err := client.MGet(t.Context(), page)
-				if err != nil {
-					t.Fatal(err)
-				}
-				for index, result := range results {
-					if index < hotCount {
-						hotCountByNode[result.Node]++
-					} else if owner := fleet.getOwnerName("r0", page[index]); result.Node != owner {
-						t.Fatalf("%q was answered by %s, expected its owner %s", page[index], result.Node, owner)
-					}
-				}
-			}
-			return hotCountByNode
-		}
-		readPages(12)
-		if actual, expected := fmt.Sprint(readPages(12)), "map[r0-0:1200 r0-1:1200 r0-2:1200 r0-3:1200]"; actual != expected {
-			t.Errorf("hot read counts = %s, expected %s", actual, expected)
-		}
-		for range 4 {
-			if result, err := client.Get(t.Context(), hotKey, Strict()); err != nil || result.Node != "r0-0" {
-				t.Errorf("strict Get = %+v, %v, expected an answer from the owner", result, err)
-			}
-		}
-		readPages(0)
-		if actual, expected := fmt.Sprint(readPages(1)), "map[r0-0:400]"; actual != expected {
-			t.Errorf("read counts at a share of 4%% = %s, expected %s", actual, expected)
-		}
 	})
 }
 

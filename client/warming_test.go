@@ -39,7 +39,7 @@ func TestWarmingOwnerAnswersOnlyWhatItHolds(t *testing.T) {
 		client := fleet.connectClient(Options{})
 		requireAnswerFrom(t, client, keys[0], "r1-0")
 		time.Sleep(2 * settleTime)
-		// The misses exceed the budget for resends, which they do not use.
+		// The misses exceed the limit on resends, which they do not use.
 		for range 200 {
 			startedAt := time.Now()
 			results, err := client.MGet(t.Context(), keys)

@@ -18,29 +18,45 @@
 | [frequency-tiers.md](decisions/frequency-tiers.md) | Read frequencies in chunks and snapshots, and the hot tiers of a transfer |
 | [multi-core-warm-up.md](decisions/multi-core-warm-up.md) | Decoding chunks and answering other nodes outside the event loop |
 | [workers.md](decisions/workers.md) | Bulk work on several cores, and a store of segments that share one limit |
+| [transfer-copies.md](decisions/transfer-copies.md) | A transfer's roofline and serial copies, and taking work from slow donors |
 | [store.md](decisions/store.md) | Off-heap layout, lock-free reads and eviction |
 | [executable-pages.md](decisions/executable-pages.md) | The executable's share of a node's memory |
+| [kept-memory.md](decisions/kept-memory.md) | A restart that keeps the store in shared memory, against a snapshot that can be mapped |
 | [churn.md](decisions/churn.md) | Tombstones, existence filters that grow, and a logarithmic read counter |
 | [connection-loop.md](decisions/connection-loop.md) | Client connections as state machines on a loop |
 | [hit-path.md](decisions/hit-path.md) | The RESP epoll loop, gathered lookups and their roofline |
+| [traffic-by-family.md](decisions/traffic-by-family.md) | Sampling reads by family and hot keys, and the commands of Redis tools |
 | [large-values.md](decisions/large-values.md) | Copies, prefetches and buffers for values from 1 KiB to 1 MiB, and paired measurement on a busy machine |
 | [log.md](decisions/log.md) | One Raft group, its storage, elections and rejoin |
 | [log-redundancy.md](decisions/log-redundancy.md) | Clean restarts with a replica down, and the spare |
 | [log-replay.md](decisions/log-replay.md) | Replaying the log on a node, and serving it from a replica |
 | [log-catch-up.md](decisions/log-catch-up.md) | Pacing replicas and nodes that are behind, after a heal or a leader's return |
+| [helm-chart.md](decisions/helm-chart.md) | The image, the chart's secrets and scale-down, and a test without a kubelet |
+| [network-bootstrap.md](decisions/network-bootstrap.md) | Creating a log on running processes, the permit for it, and reused addresses |
 | [origin.md](decisions/origin.md) | Commits, publishing, shares and exports |
 | [origin-epoch.md](decisions/origin-epoch.md) | Fencing a second origin |
+| [active-origin.md](decisions/active-origin.md) | How clients and admission follow the active origin replica, and the length of a failover |
+| [origin-replicas.md](decisions/origin-replicas.md) | Standbys that follow the log, atomic commits and the election |
 | [shards.md](decisions/shards.md) | Shards of the origin and the log, and their write rates |
 | [warm.md](decisions/warm.md) | Scanning the origin into a running fleet |
 | [postgres.md](decisions/postgres.md) | Following a database that applications write directly |
+| [conditional-writes.md](decisions/conditional-writes.md) | The origin compares a locked row, and a failed condition needs the evidence of an acknowledgement |
+| [postgres-write-batches.md](decisions/postgres-write-batches.md) | Consecutive writes share a transaction where the catalogs show that they commute |
 | [postgres-evidence.md](decisions/postgres-evidence.md), [postgres-model-test.md](decisions/postgres-model-test.md) | Positive evidence in the PostgreSQL origin, and the model that tests it |
 | [shop-trial.md](decisions/shop-trial.md) | A shop through migrations, a repricing and a switchover, and a faster WAL sender |
 | [cdc-core.md](decisions/cdc-core.md) | A core for all databases behind a connector interface, and how the simulation runs it |
+| [sql-audit.md](decisions/sql-audit.md) | Comparing a production fleet with SQL, without false mismatches |
+| [postgres-filters.md](decisions/postgres-filters.md) | Row filters, partial indexes, replica identities and generated columns |
 | [bounded-reads.md](decisions/bounded-reads.md) | Keeping the rows that PostgreSQL reads within the permits |
+| [origin-disk.md](decisions/origin-disk.md) | What a PostgreSQL origin must keep of a changed row |
+| [rewarm.md](decisions/rewarm.md) | Which rewrites keep a family, and how a discarded one refills itself |
+| [lists.md](decisions/lists.md) | Lists of child keys: their versions, their permits, and reading one with its children |
 | [large-rows.md](decisions/large-rows.md) | Rows of any size in bounded memory |
 | [postgres-isolation.md](decisions/postgres-isolation.md) | Keeping a large transaction, a discard or an unprintable row from affecting other families |
+| [postgres-origin-replicas.md](decisions/postgres-origin-replicas.md) | Prepared sessions, slots and the fence of origin replicas, and keeping the caches through a crash of the primary |
 | [slot-owner.md](decisions/slot-owner.md) | Keeping a second fleet from a replication slot |
 | [postgres-standby-acknowledgement.md](decisions/postgres-standby-acknowledgement.md) | Replacing the probes of other hosts by the acknowledgement of promotable standbys |
+| [postgres-standby-identity.md](decisions/postgres-standby-identity.md) | Asking each promotable standby itself, instead of telling WAL senders apart by name |
 | [versions-after-a-lost-origin.md](decisions/versions-after-a-lost-origin.md) | Versions that rise whatever the clock says |
 | [admission.md](decisions/admission.md) | Permits, pacing and what to refuse |
 | [budget-exchange.md](decisions/budget-exchange.md) | Keeping a lowered budget through a restore |
@@ -58,6 +74,9 @@
 | [shard-routing.md](decisions/shard-routing.md) | Routing across shards, and isolating a dead one |
 | [silent-region.md](decisions/silent-region.md) | Routing around silent regions, slow nodes and warming nodes |
 | [gateway.md](decisions/gateway.md), [gateway-cost.md](decisions/gateway-cost.md), [gateway-scale.md](decisions/gateway-scale.md) | The gateway's floors and writes, its CPU time, and 3,000 clients on 60 machines |
+| [sidecar.md](decisions/sidecar.md) | Monotonic reads without the log or a disk, and the sidecar's memory and latency |
+| [near-cache.md](decisions/near-cache.md) | One cache of hot keys for nodes, gateways, sidecars and the Go client |
+| [where-the-time-goes.md](decisions/where-the-time-goes.md) | The phases of a region's restart on separate machines, against the hardware's limit |
 | [full-size.md](decisions/full-size.md) | 400 machines behind gateways, and 384 in shards |
 | [gateway-width.md](decisions/gateway-width.md) | Why gateways collapsed in front of 133 nodes |
 | [forwarding.md](decisions/forwarding.md) | Forwarded reads, when to hold a batch, hot copies, and the Go client's CPU time |
@@ -70,12 +89,15 @@
 | [overload-recovery.md](decisions/overload-recovery.md) | Why recovery from an overload was late |
 | [overload-mechanisms.md](decisions/overload-mechanisms.md) | What each of the node's overload mechanisms gains |
 | [load-generator.md](decisions/load-generator.md) | Thousands of clients, and the overload scenarios |
+| [reference-load.md](decisions/reference-load.md) | 6M reads/s on one machine: what fails first, and why a gateway did not shed |
+| [final-measurements.md](decisions/final-measurements.md) | Every one-machine run behind the performance page, and three suspected regressions |
 | [checker.md](decisions/checker.md), [scenarios.md](decisions/scenarios.md) | The load generator, the checker and scenario files |
 | [simulation.md](decisions/simulation.md), [mutation.md](decisions/mutation.md) | Seeded simulation and mutation tests |
 | [test-speed.md](decisions/test-speed.md) | The short test run, and CI's parallel stages |
 | [simulated-cpu.md](decisions/simulated-cpu.md), [simulated-gateway.md](decisions/simulated-gateway.md) | CPU cost, gateways and routers in the simulation |
 | [chaos.md](decisions/chaos.md), [separate-machines.md](decisions/separate-machines.md) | Faults on real processes and real machines |
 | [scale.md](decisions/scale.md) | The message budget of 400 small machines, and what broke at each size |
+| [stalling-hosts.md](decisions/stalling-hosts.md) | Hedges by observed delay, and verdicts on processes that keep stalling |
 | [stalls.md](decisions/stalls.md) | Idle nodes that collected garbage without pause, a write stall, and late reads at the end of an outage |
 | [observability.md](decisions/observability.md) | The status page, its plots, latency metrics and alerts |
 | [status-headline.md](decisions/status-headline.md) | A status that says what clients get |
@@ -86,6 +108,7 @@
 | [transport-security.md](decisions/transport-security.md) | Role certificates, credentials, rotation and the cost of TLS |
 | [new-user-trial.md](decisions/new-user-trial.md) | A secured deployment from the docs alone, and the mistakes that it did not survive |
 | [audit.md](decisions/audit.md) | Independent reviews of the promises |
+| [router-review.md](decisions/router-review.md) | An independent search for wrong answers in the router, gateway and sidecar, and a trial of the weights |
 | [postgres-audit.md](decisions/postgres-audit.md) | Outside checks of the PostgreSQL origin, and the faults that they found |
 | [cost-of-the-fixes.md](decisions/cost-of-the-fixes.md) | Reads, writes and a region's restart, before and after the fixes of the defects below |
 
@@ -166,11 +189,15 @@
 | [power-loss-after-a-promotion.md](defects/log/power-loss-after-a-promotion.md) | A log replica reported ready before its promotion was durable |
 | [replace-log-announcement-lost.md](defects/log/replace-log-announcement-lost.md) | The log stopped if its leader restarted during `replace-log` |
 | [replace-log-without-leader.md](defects/log/replace-log-without-leader.md) | `replace-log` waited for a leader that only it could bring back |
+| [restart-forgot-silent-standbys.md](defects/log/restart-forgot-silent-standbys.md) | A restarted log replica trimmed records that only one origin replica had |
 
 ### Origin
 
 | File | Subject |
 | --- | --- |
+| [final-check-simulated-origin.md](defects/final-check-simulated-origin.md) | An independent check of each promise on the simulated origin |
+| [final-check-seeds-and-formats.md](defects/final-check-seeds-and-formats.md) | An independent check of stored data, upgrades, earlier defects and new seeds |
+| [deposed-leader-confirmed-a-delayed-grant.md](defects/origin/deposed-leader-confirmed-a-delayed-grant.md) | A deposed leader's replies confirmed an epoch whose grant was delayed |
 | [disk-stall-was-invisible.md](defects/origin/disk-stall-was-invisible.md) | A hung sync was invisible until it ended |
 | [full-origin-disk-blocks-commits.md](defects/origin/full-origin-disk-blocks-commits.md) | A full disk hung the origin |
 | [incomplete-origin-directory.md](defects/origin/incomplete-origin-directory.md) | A refused start deleted the rows |
@@ -195,6 +222,12 @@
 | [postgres-bulk-changes-delay-markers.md](defects/postgres/postgres-bulk-changes-delay-markers.md) | Bulk changes refuse other families (open) |
 | [postgres-cancelled-standby-wait.md](defects/postgres/postgres-cancelled-standby-wait.md) | The origin cancelled its write's wait for a standby |
 | [postgres-changing-toast-row.md](defects/postgres/postgres-changing-toast-row.md) | An often updated row with a TOAST column was unreadable |
+| [postgres-error-after-commit.md](defects/postgres/postgres-error-after-commit.md) | An error after a successful COMMIT refused or repeated its writes |
+| [postgres-batch-on-an-empty-table.md](defects/postgres/postgres-batch-on-an-empty-table.md) | A batch into an empty table crashed the origin |
+| [postgres-filter-in-a-first-partition.md](defects/postgres/postgres-filter-in-a-first-partition.md) | A row that left the filter in a table's first partition stayed cached |
+| [postgres-condition-after-a-type-change.md](defects/postgres/postgres-condition-after-a-type-change.md) | A valid conditional write was an error after a change of type |
+| [postgres-default-in-a-batch.md](defects/postgres/postgres-default-in-a-batch.md) | A function in a batch published values that were rolled back, or missed an earlier write |
+| [final-check-postgres.md](defects/final-check-postgres.md) | An independent check of each promise on PostgreSQL |
 | [postgres-commit-lock.md](defects/postgres/postgres-commit-lock.md) | Terminating an earlier writer skipped its wait for a standby |
 | [postgres-config-panics.md](defects/postgres/postgres-config-panics.md) | Config files ended the origin |
 | [postgres-drop-slot-report.md](defects/postgres/postgres-drop-slot-report.md) | Dropping a slot reported success while it remained |
@@ -209,6 +242,9 @@
 | [postgres-locked-partition.md](defects/postgres/postgres-locked-partition.md) | A lock on one partition failed other tables' writes |
 | [postgres-login-trigger.md](defects/postgres/postgres-login-trigger.md) | A login trigger changed the text of values |
 | [postgres-login-with-another-role.md](defects/postgres/postgres-login-with-another-role.md) | A login with another role could not see its own backends |
+| [postgres-incomplete-failover.md](defects/postgres/postgres-incomplete-failover.md) | The origin left the current primary for the one that it had replaced |
+| [postgres-promotion-to-an-earlier-timeline.md](defects/postgres/postgres-promotion-to-an-earlier-timeline.md) | A standby that was promoted to an earlier timeline counted as a former primary |
+| [postgres-report-during-a-promotion.md](defects/postgres/postgres-report-during-a-promotion.md) | A standby's report during its promotion showed a former primary |
 | [postgres-standby-left-the-set.md](defects/postgres/postgres-standby-left-the-set.md) | A promoted standby left the origin's set without a withdrawal |
 | [postgres-lookup-scans.md](defects/postgres/postgres-lookup-scans.md) | Misses and scan pages read whole tables |
 | [postgres-read-limits.md](defects/postgres/postgres-read-limits.md) | Gaps in the bounds of reads: partitions' indexes, wraparound, wide tables, starved scans |
@@ -240,6 +276,7 @@
 | [postgres-write-after-migration.md](defects/postgres/postgres-write-after-migration.md) | A DEL after a migration deleted other data |
 | [postgres-write-back.md](defects/postgres/postgres-write-back.md) | Writing a value back changed json and xml text |
 | [postgres-write-deadlock.md](defects/postgres/postgres-write-deadlock.md) | Writes aborted a migration with a deadlock |
+| [postgres-write-overload.md](defects/postgres/postgres-write-overload.md) | Under overload, writes started as they expired |
 | [postgres-writer-settings.md](defects/postgres/postgres-writer-settings.md) | Triggers ran with the origin's output settings |
 | [rejected-login-hid-promotion.md](defects/postgres/rejected-login-hid-promotion.md) | A rejected login hid a standby's promotion |
 | [repeated-queries-share-one-permit.md](defects/postgres/repeated-queries-share-one-permit.md) | One permit paid for three queries |
@@ -254,6 +291,7 @@
 | --- | --- |
 | [admission-exit-waits-for-slow-reads.md](defects/admission/admission-exit-waits-for-slow-reads.md) | Admission took 10 s to exit |
 | [budget-lost-with-the-origin-directory.md](defects/admission/budget-lost-with-the-origin-directory.md) | A lowered budget was lost with the disk |
+| [reads-outlived-a-handover.md](defects/admission/reads-outlived-a-handover.md) | A paused replica's reads and its successor's exceeded the budget |
 | [crawler-priority-after-gap.md](defects/admission/crawler-priority-after-gap.md) | Crawlers had normal priority after a gap |
 | [miss-limit-ignores-family-weight.md](defects/admission/miss-limit-ignores-family-weight.md) | The miss limit ignored family weights |
 | [origin-read-memory.md](defects/admission/origin-read-memory.md) | Unanswered reads had no bound in bytes |
@@ -273,6 +311,8 @@
 | [gateway-early-write-timeout.md](defects/routing/gateway-early-write-timeout.md) | A gateway ended writes early |
 | [gateway-incomplete-replies.md](defects/routing/gateway-incomplete-replies.md) | Incomplete replies took a gateway past its memory limit |
 | [gateway-threads-exceed-memory.md](defects/routing/gateway-threads-exceed-memory.md) | A small gateway exceeded its memory on a machine with many cores |
+| [large-values-outran-the-collector.md](defects/routing/large-values-outran-the-collector.md) | Dropped large values took a sidecar past its memory limit |
+| [late-hedge-answers-another-key.md](defects/routing/late-hedge-answers-another-key.md) | A late hedge answered the read of another key |
 | [longest-timeout-overflows.md](defects/routing/longest-timeout-overflows.md) | The longest timeout expired after 160 ms |
 | [marked-stale-lost-at-deadline.md](defects/routing/marked-stale-lost-at-deadline.md) | Marked-stale replies arrived after the router's deadline |
 | [new-with-silent-address.md](defects/routing/new-with-silent-address.md) | One silent address failed client.New |
@@ -349,13 +389,16 @@
 | File | Subject |
 | --- | --- |
 | [metered-seeds-did-not-replay.md](defects/tests/metered-seeds-did-not-replay.md) | Seeds on simulated cores did not replay |
+| [model-did-not-recover.md](defects/tests/model-did-not-recover.md) | Two schedules of the PostgreSQL model did not recover on a busy machine |
 | [paused-backend-held-a-lock.md](defects/tests/paused-backend-held-a-lock.md) | A test hung after it paused a PostgreSQL backend |
 | [postgres-model-strictness.md](defects/tests/postgres-model-strictness.md) | The PostgreSQL model had been loosened, and drew no trigger beside a write |
 | [postgres-restore-tests.md](defects/tests/postgres-restore-tests.md) | Tests of restores and confirmations had become weaker |
+| [process-tests-on-a-busy-machine.md](defects/tests/process-tests-on-a-busy-machine.md) | Tests on real processes, and mutants, depended on the machine's speed |
 | [restored-fault-checks.md](defects/tests/restored-fault-checks.md) | Seven fault tests had become weaker |
 | [scan-deadline-ignored-budget.md](defects/tests/scan-deadline-ignored-budget.md) | The simulation's deadline for a scan ignored the budget |
 | [suspected-wrong-answers.md](defects/tests/suspected-wrong-answers.md) | Suspected wrong answers that did not show |
 | [tests-on-two-cores.md](defects/tests/tests-on-two-cores.md) | The tests failed on two cores with PostgreSQL installed |
+| [tests-that-timed-the-machine.md](defects/tests/tests-that-timed-the-machine.md) | In-process tests failed on a slow or pausing machine |
 | [transfer-latency-test.md](defects/tests/transfer-latency-test.md) | A weakened test no longer showed that transfers yield to reads |
 | [verify-fleet-after-a-lowered-budget.md](defects/tests/verify-fleet-after-a-lowered-budget.md) | `verify-fleet` counted a no-op as a write |
 | [weakened-scenarios.md](defects/tests/weakened-scenarios.md) | Scenarios and simulated checks had been loosened |

@@ -10,13 +10,13 @@ import (
 	"example.com/lodestar/internal/keyspace"
 )
 
-// backlogFlags describe the writes that a node misses.
-type backlogFlags struct {
+// missedWriteFlags describe the writes that a node misses.
+type missedWriteFlags struct {
 	Records   int `default:"13000000" help:"Records to replay."`
 	WriteRate int `default:"500000" help:"Writes per second that produce them."`
 }
 
-var replayFlags, logReplayFlags backlogFlags
+var replayFlags, logReplayFlags missedWriteFlags
 
 func init() {
 	harness.Register(harness.Benchmark{
@@ -24,12 +24,12 @@ func init() {
 		Flags: &replayFlags, IsLong: true, Run: runReplay,
 	})
 	harness.Register(harness.Benchmark{
-		Name: "logreplay", Summary: "A log replica serves their shares of a backlog to one node of the reference fleet, and to a whole region",
+		Name: "logreplay", Summary: "A log replica serves their shares of the missed writes to one node of the reference fleet, and to a whole region",
 		Flags: &logReplayFlags, IsLong: true, Run: runLogReplay,
 	})
 }
 
-func (f *backlogFlags) getDuration() time.Duration {
+func (f *missedWriteFlags) getDuration() time.Duration {
 	return time.Duration(f.Records) * time.Second / time.Duration(max(f.WriteRate, 1))
 }
 

@@ -40,13 +40,14 @@ func Register(benchmark Benchmark) {
 
 // Options are the flags that all benchmarks share.
 type Options struct {
-	Repeats   int           `default:"5" help:"Timed runs of each contender."`
-	Duration  time.Duration `default:"2s" help:"Length of one timed run, where the benchmark runs for a fixed time."`
-	Items     uint64        `default:"5000000" help:"Items in the data set; each has three keys."`
-	Lodestar  string        `type:"existingfile" help:"The lodestar executable to measure. By default it is built from this module."`
-	PeerDir   string        `type:"existingdir" env:"LODESTAR_PEER_DIR" help:"Directory of valkey-server, valkey-benchmark and memcached. By default they come from PATH."`
-	TempDir   string        `type:"existingdir" help:"Parent of the servers' data directories."`
-	Profiling bool          `help:"Serve Go profiles under /debug/pprof/ in every Lodestar process."`
+	Repeats    int           `default:"5" help:"Timed runs of each contender."`
+	Duration   time.Duration `default:"2s" help:"Length of one timed run, where the benchmark runs for a fixed time."`
+	Items      uint64        `default:"5000000" help:"Items in the data set; each has three keys."`
+	Lodestar   string        `type:"existingfile" help:"The lodestar executable to measure. By default it is built from this module."`
+	PeerDir    string        `type:"existingdir" env:"LODESTAR_PEER_DIR" help:"Directory of valkey-server, valkey-benchmark and memcached. By default they come from PATH."`
+	TempDir    string        `type:"existingdir" help:"Parent of the servers' data directories."`
+	KeepMemory bool          `help:"Run every node with its store in shared memory, as under systemd."`
+	Profiling  bool          `help:"Serve Go profiles under /debug/pprof/ in every Lodestar process."`
 }
 
 // Main runs the benchmarks that the command line names.

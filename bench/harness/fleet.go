@@ -21,7 +21,7 @@ func (e *Env) NewFleetConfig() localcluster.Config {
 	fleetConfig := localcluster.NewConfig()
 	fleetConfig.Regions, fleetConfig.NodesPerRegion, fleetConfig.Items, fleetConfig.BasePort = 1, 1, e.Items, 0
 	fleetConfig.CacheMemory = config.ByteSize(fixedBytes + e.Items*bytesPerItem)
-	fleetConfig.Profiling = e.Profiling
+	fleetConfig.Profiling, fleetConfig.KeepsMemory = e.Profiling, e.KeepMemory
 	return fleetConfig
 }
 

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -17,12 +17,14 @@ import (
 	"example.com/lodestar/client"
 	"example.com/lodestar/internal/connector/postgres/postgrestest"
 	"example.com/lodestar/internal/security/pki"
-	"example.com/lodestar/internal/verify/loadgen/schedule"
+	"example.com/lodestar/internal/verify/loadgen"
 	"example.com/lodestar/internal/verify/sqltables"
 )
 
 const (
 	probeInterval = 50 * time.Millisecond
+	// preloadBudget shortens the scan with which a warm fleet starts.
+	preloadBudget = 1_000_000
 	priceKey      = "price:{0}"
 	catalogKey    = "catalog:{0}"
 	// unwrittenKey is of a family that no load writes.
@@ -30,11 +32,14 @@ const (
 )
 
 var flags struct {
-	Items       uint64        `default:"1000000" help:"Rows in each table."`
-	Duration    time.Duration `default:"8s" help:"Length of each load."`
-	Connections int           `default:"32" help:"Connections that commit one row at a time."`
-	Rates       []int         `default:"50000,100000" help:"Rows per second of the paced loads."`
-	Only        string        `help:"Run only the loads whose name contains this text."`
+	Items       uint64         `default:"1000000" help:"Rows in each table."`
+	Duration    time.Duration  `default:"8s" help:"Length of each load."`
+	Connections int            `default:"32" help:"Connections that commit one row at a time."`
+	Rates       []int          `default:"50000,150000" help:"Rows per second of the paced loads."`
+	InFlight    int            `default:"16384" help:"Callers that write through Lodestar."`
+	MissRate    int            `help:"Start cold, and read this many new keys per second beside each load. Writes in SQL only."`
+	TCP         bool           `help:"Connect the origin over TCP instead of a Unix socket."`
+	Only        *regexp.Regexp `default:"." help:"Run only the loads whose name matches this pattern."`
 }
 
 func init() {
@@ -46,10 +51,14 @@ func init() {
 
 // testbed is a warm fleet of one node in front of a server with default durability.
 type testbed struct {
+	server    *postgrestest.Server
 	serverURL string
 	tables    *sqltables.Tables
 	origin    *harness.Server
 	client    *client.Client
+	// checkLoad, unless nil, judges the last load after its measurement.
+	checkLoad    func(context.Context) error
+	coldKeyCount atomic.Uint64
 }
 
 // load writes rows, each to a new value, and returns their number.
@@ -60,32 +69,50 @@ func runBenchmark(ctx context.Context, env *harness.Env) error {
 	if err != nil {
 		return err
 	}
-	contenders := []harness.Contender{b.newContender(fmt.Sprintf("1 row per transaction, %d connections", flags.Connections), priceKey, b.newSQLLoad(flags.Connections, 1, 0))}
-	for _, rate := range flags.Rates {
-		contenders = append(contenders, b.newContender(fmt.Sprintf("%d rows/s, 100 per transaction", rate), priceKey, b.newSQLLoad(8, 100, rate)))
+	var contenders []harness.Contender
+	addSQLLoad := func(name string, write load) {
+		if flags.MissRate > 0 {
+			contenders = append(contenders, b.newMissContender(name, write))
+		} else {
+			contenders = append(contenders, b.newContender(name, priceKey, write))
+		}
 	}
-	contenders = append(contenders,
-		b.newContender("One transaction of every row", priceKey, b.updateEveryRow),
-		b.newContender(fmt.Sprintf("One transaction of %d values of %d KiB", largeValueCount, largeValueBytes>>10), catalogKey, b.updateLargeValues),
-		b.newContender("Through Lodestar, 512 in flight", priceKey, b.writeThroughFleet))
-	contenders = slices.DeleteFunc(contenders, func(c harness.Contender) bool { return !strings.Contains(c.Name, flags.Only) })
+	addSQLLoad(fmt.Sprintf("pgbench, 1 row per transaction, %d connections", flags.Connections), b.runPgbench)
+	for _, rate := range flags.Rates {
+		addSQLLoad(fmt.Sprintf("%d rows/s, 100 per transaction", rate), b.newSQLLoad(8, 100, rate))
+	}
+	if flags.MissRate == 0 {
+		contenders = append(contenders,
+			b.newContender("One transaction of every row", priceKey, b.updateEveryRow),
+			b.newContender(fmt.Sprintf("One transaction of %d values of %d KiB", largeValueCount, largeValueBytes>>10), catalogKey, b.updateLargeValues),
+			b.newContender("Through Lodestar, uniform", priceKey, b.newFleetLoad(func(random *rand.Rand) uint64 { return random.Uint64N(flags.Items) })),
+			b.newContender("Through Lodestar, Zipf", priceKey, b.newFleetLoad(loadgen.NewZipfSampler(flags.Items, harness.ZipfExponent, rand.Uint64()))))
+	}
+	contenders = slices.DeleteFunc(contenders, func(c harness.Contender) bool { return !flags.Only.MatchString(c.Name) })
 	_, err = env.Compare(ctx, "Writes", contenders...)
 	return err
 }
 
 func startTestbed(ctx context.Context, env *harness.Env) (*testbed, error) {
-	server, err := postgrestest.Start("shared_buffers = 2GB", "max_wal_size = 4GB")
+	server, err := postgrestest.Start("shared_buffers = 2GB", "max_wal_size = 4GB", "listen_addresses = '127.0.0.1'")
 	if err != nil {
 		return nil, err
 	}
 	env.AddCleanup(server.Close)
-	b, config := &testbed{serverURL: server.GetURL()}, env.NewFleetConfig()
+	b, config := &testbed{server: server, serverURL: server.GetURL()}, env.NewFleetConfig()
 	config.Items, config.ValueSizes.Catalog = flags.Items, config.ValueSizes.Price
-	if b.tables, err = sqltables.Create(ctx, b.serverURL, "", config.GetDataset()); err != nil {
+	if b.tables, err = sqltables.Create(ctx, b.serverURL, "", config.GetDataset(), config.GetShardCount()); err != nil {
 		return nil, err
 	}
 	env.AddCleanup(b.tables.Close)
-	config.Postgres = b.tables.Config
+	if flags.TCP {
+		b.tables.Config.URL = regexp.MustCompile(`host=[^&]*`).ReplaceAllString(b.tables.Config.URL, "host=127.0.0.1&sslmode=disable")
+	}
+	if config.Postgres = b.tables.Config; flags.MissRate > 0 {
+		config.Preload = 0
+	} else {
+		config.OriginBudget = preloadBudget
+	}
 	fleet, err := env.StartFleet(ctx, config, nil)
 	if err != nil {
 		return nil, err
@@ -134,11 +161,15 @@ func (b *testbed) newContender(name, writtenKey string, write load) harness.Cont
 		if err != nil {
 			return nil, err
 		}
+		senderID, err := b.findSenderID(ctx)
+		if err != nil {
+			return nil, err
+		}
 		var rowCount int64
 		var loadDuration time.Duration
 		var lags []time.Duration
 		var isLoadDone, isDecoded atomic.Bool
-		startedAt, firstCPUTime := time.Now(), b.origin.GetCPUTime()
+		startedAt, firstCPUTime, firstSenderTime := time.Now(), b.origin.GetCPUTime(), harness.GetCPUTime(senderID)
 		group, groupContext := errgroup.WithContext(ctx)
 		group.Go(func() (err error) {
 			defer isLoadDone.Store(true)
@@ -167,7 +198,12 @@ func (b *testbed) newContender(name, writtenKey string, write load) harness.Cont
 		if err := group.Wait(); err != nil {
 			return nil, err
 		}
-		cpuTime := b.origin.GetCPUTime() - firstCPUTime
+		cpuTime, senderTime := b.origin.GetCPUTime()-firstCPUTime, harness.GetCPUTime(senderID)-firstSenderTime
+		if check := b.checkLoad; check != nil {
+			if b.checkLoad, err = nil, check(ctx); err != nil {
+				return nil, err
+			}
+		}
 		if lastCount, err := b.getSequencedCount(ctx); err != nil || lastCount-firstCount-1 != rowCount {
 			return nil, errors.Join(err, fmt.Errorf("the log has %d new records, expected one for each of %d rows", lastCount-firstCount-1, rowCount))
 		}
@@ -179,13 +215,7 @@ func (b *testbed) newContender(name, writtenKey string, write load) harness.Cont
 			{Name: "Written family refused, ms", Value: refusedDurations[0].Seconds() * 1000},
 			{Name: "Other family refused, ms", Value: refusedDurations[1].Seconds() * 1000},
 			{Name: "Origin CPU per row, µs", Value: cpuTime.Seconds() * 1e6 / float64(rowCount)},
+			{Name: "WAL sender CPU per row, µs", Value: senderTime.Seconds() * 1e6 / float64(rowCount)},
 		}, nil
 	}}
-}
-
-func (b *testbed) writeThroughFleet(ctx context.Context) (int64, error) {
-	return schedule.MeasureClosedLoop(ctx, 512, flags.Duration, func(_ int, random *rand.Rand) error {
-		_, err := b.client.Set(ctx, fmt.Sprintf("price:{%d}", random.Uint64N(flags.Items)), fmt.Appendf(nil, "%032x", random.Uint64()))
-		return err
-	})
 }

@@ -3,9 +3,13 @@ package postgres
 import (
 	"context"
 	cryptorand "crypto/rand"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os/exec"
+	"regexp"
 	"strconv"
+	"strings"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -22,8 +26,7 @@ const (
 	largeValueBytes = 32 << 10
 )
 
-// newSQLLoad commits runs of adjacent rows through a pool of connections: rate rows
-// per second, or as many as it can if rate is 0.
+// newSQLLoad commits rate rows per second, in runs of adjacent ones, through a pool of connections.
 func (b *testbed) newSQLLoad(connectionCount, rowsPerTransaction, rate int) load {
 	return func(ctx context.Context) (_ int64, err error) {
 		pool := make(chan *pgconn.PgConn, connectionCount)
@@ -43,13 +46,36 @@ func (b *testbed) newSQLLoad(connectionCount, rowsPerTransaction, rate int) load
 			total.Add(rowCount)
 			return err
 		}
-		if rate > 0 {
-			_, err = schedule.MeasureOpenLoop(ctx, float64(rate)/float64(rowsPerTransaction), flags.Duration, func(int64) error { return commit() })
-		} else {
-			_, err = schedule.MeasureClosedLoop(ctx, connectionCount, flags.Duration, func(int, *rand.Rand) error { return commit() })
-		}
+		_, err = schedule.MeasureOpenLoop(ctx, float64(rate)/float64(rowsPerTransaction), flags.Duration, func(int64) error { return commit() })
 		return total.Load(), err
 	}
+}
+
+// runPgbench commits single updates of uniformly drawn rows, as fast as the server takes them.
+func (b *testbed) runPgbench(ctx context.Context) (int64, error) {
+	command := exec.CommandContext(ctx, b.server.GetProgramPath("pgbench"), "--no-vacuum", "--protocol=prepared", "--file=-", fmt.Sprint("--client=", flags.Connections),
+		fmt.Sprint("--jobs=", (flags.Connections+7)/8), fmt.Sprintf("--time=%.0f", flags.Duration.Seconds()), b.serverURL)
+	command.Stdin = strings.NewReader(fmt.Sprintf("\\set id random(0, %d)\nUPDATE %s SET value = sha256(value) WHERE id = :id;\n", flags.Items-1, b.tables.Config.Tables[0].Table))
+	output, err := command.CombinedOutput()
+	match := regexp.MustCompile(`actually processed: (\d+)`).FindSubmatch(output)
+	if err != nil || match == nil {
+		return 0, errors.Join(err, fmt.Errorf("pgbench printed %.1000q, expected a count of transactions", output))
+	}
+	return strconv.ParseInt(string(match[1]), 10, 64)
+}
+
+// findSenderID returns the process that decodes the origin's stream.
+func (b *testbed) findSenderID(ctx context.Context) (int, error) {
+	conn, err := pgconn.Connect(ctx, b.serverURL)
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close(ctx)
+	results, err := conn.Exec(ctx, "SELECT max(active_pid) FROM pg_replication_slots").ReadAll()
+	if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(string(results[0].Rows[0][0]))
 }
 
 func (b *testbed) updateEveryRow(ctx context.Context) (int64, error) {

@@ -7,10 +7,9 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"time"
 
-	"github.com/redis/go-redis/v9"
+	"github.com/gomodule/redigo/redis"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestar/bench/harness"
@@ -139,8 +138,7 @@ func (b *testbed) addPeers(ctx context.Context) error {
 		b.targets = append(b.targets, &target{
 			Server: valkey, name: fmt.Sprintf("Valkey, io-threads %d", threadCount),
 			prepare: func(ctx context.Context) error {
-				client := redis.NewClient(&redis.Options{Addr: valkey.Address})
-				return errors.Join(client.ConfigSet(ctx, "io-threads", strconv.Itoa(threadCount)).Err(), client.Close())
+				return sendCommand(ctx, valkey.Address, "CONFIG", "SET", "io-threads", threadCount)
 			},
 		})
 	}
@@ -176,9 +174,17 @@ func (t *target) runResumed(ctx context.Context, function func() error) (err err
 
 // waitUntilWritable waits out the request timeout for which a resumed Lodestar node refuses writes.
 func (t *target) waitUntilWritable(ctx context.Context) error {
-	client := redis.NewClient(&redis.Options{Addr: t.Address})
-	err := t.fleet.WaitUntil(ctx, func() error { return client.Del(ctx, probeKey).Err() })
-	return errors.Join(err, client.Close())
+	return t.fleet.WaitUntil(ctx, func() error { return sendCommand(ctx, t.Address, "DEL", probeKey) })
+}
+
+// sendCommand uses redigo, because a package that uses go-redis takes seconds longer to compile.
+func sendCommand(ctx context.Context, address, name string, arguments ...any) error {
+	connection, err := redis.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	_, err = redis.DoContext(connection, ctx, name, arguments...)
+	return errors.Join(err, connection.Close())
 }
 
 // getMetric returns a metric of a running Lodestar node, or else 0.

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 
+	"example.com/lodestar/internal/admin/provision"
 	"example.com/lodestar/internal/admission"
 	"example.com/lodestar/internal/daemon"
 	"example.com/lodestar/internal/security/auth"
@@ -22,8 +23,8 @@ func (c *admissionCommand) Run(ctx context.Context) error {
 	}
 	fleet := process.Fleet
 	options := admission.Options{
-		Origin: fleet.ListRPCAddresses(pki.RoleOrigin)[0], ServerIndex: process.Self.Index, ServerCount: len(fleet.Admission.Servers),
-		Shard: fleet.GetShard(), FamilyWeights: fleet.GetWeightByFamily(), Logger: process.Logger, Registerer: process.Registry,
+		Origins: fleet.ListRPCAddresses(pki.RoleOrigin), Servers: fleet.ListRPCAddresses(pki.RoleAdmission), ServerIndex: process.Self.Index,
+		Shard: fleet.GetShard(), FamilyWeights: fleet.GetWeightByFamily(), MaxListRows: fleet.GetMaxRowsByList(), Logger: process.Logger, Registerer: process.Registry,
 	}
 	var server *admission.Server
 	process.Loop.Do(func() { server, err = admission.NewServer(process.Loop, options) })
@@ -33,5 +34,6 @@ func (c *admissionCommand) Run(ctx context.Context) error {
 	daemon.HandleOperation(process, auth.AccessRead, "POST "+status.ExplainPath, func(request *status.ExplainRequest, reply func(any, error)) {
 		reply(server.ExplainKey(request), nil)
 	})
+	provision.ServeState(process, server.HasServedOrigin)
 	return process.Serve(ctx, server, server.CheckReady)
 }

@@ -15,6 +15,7 @@ import (
 	"example.com/lodestar/internal/cache"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/daemon"
+	"example.com/lodestar/internal/daemon/fdstore"
 	"example.com/lodestar/internal/daemon/heaplimit"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend/resp"
@@ -22,7 +23,6 @@ import (
 	"example.com/lodestar/internal/placement/follower"
 	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/security/pki"
-	"example.com/lodestar/internal/security/secrets"
 	"example.com/lodestar/internal/status"
 )
 
@@ -42,7 +42,11 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	plan, err := cache.PlanMemory(int64(fleet.Cache.Memory))
+	memoryBytes, err := fleet.ResolveMemory(pki.RoleCache)
+	if err != nil {
+		return err
+	}
+	plan, err := cache.PlanMemory(memoryBytes)
 	if err != nil {
 		return err
 	}
@@ -56,6 +60,7 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	logResources(process, memoryBytes)
 	var heapBytes atomic.Int64
 	heapBytes.Store(plan.HeapBytes)
 	var node *cache.Node
@@ -89,21 +94,22 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 		options.DirectoryLock = lock
 		options.OnHeapGrowth = func(addedBytes int64) { heapBytes.Add(addedBytes) }
 		options.OnFatal, options.OpenClientPort = server.handleFatalError, server.openClientPort
+		inheritMemory(&options)
 		node, err = cache.New(process.Loop, options)
 	})
 	if err != nil {
 		return err
 	}
 	otherShards := followLogs(process, node)
-	server.attachNode(node, plan.TLSBytes, resp.Options{Shedder: node.GetShedder(), CountRefusals: node.CountRefusals, Shard: fleet.GetShard(), OtherShards: otherShards})
+	server.attachNode(node, plan.TLSBytes, resp.Options{Shedder: node.GetShedder(), CountRefusals: node.CountRefusals, GetStatistics: node.GetStatistics, Shard: fleet.GetShard(), OtherShards: otherShards})
 	server.native.CoreCount = runtime.GOMAXPROCS(0)
-	server.native.CanAnnounce = func(_ net.Conn, grant *auth.Grant) bool {
-		// A fleet that needs no credentials cannot tell a gateway from an application.
-		return grant.GetUser() == secrets.GatewayUser || grant == process.Authenticator.GetAnonymousGrant() && grant.GetAccess() >= auth.AccessWrite
-	}
 	handleCacheOperations(process, node, stop)
 	server.native.GetShardPlacement = otherShards.GetPlacement
-	return server.serve(ctx, node, node.CheckServing)
+	if err := server.serve(ctx, node, node.CheckServing); err != nil || !fdstore.IsAvailable() {
+		return err
+	}
+	handOverMemory(node, process.Logger)
+	return nil
 }
 
 // followLogs returns the follower of the other shards' maps, and keeps its and the node's log addresses current.
@@ -157,9 +163,9 @@ func makeCacheOptions(process *daemon.Process, member wire.Member, plan cache.Me
 	fleet := process.Fleet
 	return cache.Options{
 		Member: member, PartitionCount: fleet.GetPartitionCount(), Shard: fleet.GetShard(),
-		Origin: fleet.ListRPCAddresses(pki.RoleOrigin)[0], Logs: fleet.ListRPCAddresses(pki.RoleLog), Admissions: fleet.ListRPCAddresses(pki.RoleAdmission),
+		Origins: fleet.ListRPCAddresses(pki.RoleOrigin), Logs: fleet.ListRPCAddresses(pki.RoleLog), Admissions: fleet.ListRPCAddresses(pki.RoleAdmission),
 		Memory: plan, WorkerCount: plan.ComputeWorkerCount(runtime.GOMAXPROCS(0)), MaxStaleByFamily: fleet.GetMaxStaleByFamily(),
 		RequestTimeout: fleet.Cache.RequestTimeout.Duration, TransferRate: int64(fleet.Cache.TransferRate),
-		FS: vfs.Default, DataDirectory: process.DataDirectory, Logger: process.Logger, Registerer: process.Registry,
+		FS: vfs.Default, DataDirectory: process.DataDirectory, Logger: process.Logger, Registerer: process.Registry, Traffic: process.Traffic,
 	}
 }

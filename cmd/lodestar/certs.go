@@ -17,6 +17,7 @@ const distributeMessage = "Copy each role's directory to its machines; processes
 type certsCommand struct {
 	config.FileFlags `embed:""`
 
+	Init        initCertsCommand   `cmd:"" help:"Create a new fleet's secrets directory, once."`
 	Renew       renewCertsCommand  `cmd:"" help:"Give every role new keys and certificates, for the hosts that the config file names."`
 	Issue       issueCertsCommand  `cmd:"" help:"Write a role's directory for one machine, with its own keys and further hosts."`
 	AddCA       addCACommand       `cmd:"" name:"add-ca" help:"Create a CA that signs from the next renewal on. The earlier ones stay trusted."`
@@ -26,6 +27,13 @@ type certsCommand struct {
 // AfterApply gives the subcommands the fleet.
 func (c *certsCommand) AfterApply(parsed *kong.Context) error {
 	return parsed.BindToProvider(c.LoadFleet)
+}
+
+type initCertsCommand struct{}
+
+func (initCertsCommand) Run(fleet *config.Fleet) error {
+	return printOnSuccess(fleet.GetSecrets().CreateWithPermit(fleet.ListCertificateHosts()), fmt.Sprintf(
+		"Copy the config file and %[1]s/ROLE to each machine. Keep %[1]s/authority here.\nStart the roles on empty directories, and run lodestar bootstrap.", fleet.GetSecrets()))
 }
 
 type validityFlag struct {

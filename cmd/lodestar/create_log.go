@@ -12,11 +12,13 @@ import (
 )
 
 type createLogCommand struct {
-	config.FileFlags `embed:""`
+	creationFlags    `embed:""`
 	config.ShardFlag `embed:""`
-	OriginDir        string `placeholder:"DIR" help:"Data directory of the origin, which must be stopped. The default is data/origin beside the config file."`
-	Output           string `placeholder:"DIR" help:"Directory in which to create log-0, log-1 and so on. The default is data beside the config file."`
+	OriginDir        string `placeholder:"DIR" help:"Change this directory of a stopped origin, instead of the running processes. With --dir or --output, the default is data/origin beside the config file. With origin replicas, name that of the one that was active last."`
+	Output           string `placeholder:"DIR" help:"Create log-0, log-1 and so on in this directory, instead of on the running processes. With --dir or --origin-dir, the default is data beside the config file."`
 	Budget           *int   `placeholder:"N" help:"The fleet's budget, as for lodestar budget. It is required, because the origin's directory may be lost or an old copy."`
+	AcceptStandby    bool   `help:"With the simulated origin, accept a replica that may not have been active last, because another's directory is lost. The writes that it lacks are lost too, and their versions are reused."`
+	AdoptSlot        bool   `help:"With PostgreSQL, state that the origin's directory, which is empty or a backup, replaces that of the fleet that owns the replication slot."`
 }
 
 func (c *createLogCommand) Run(ctx context.Context) error {
@@ -24,21 +26,52 @@ func (c *createLogCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.Dir == "" && c.OriginDir == "" && c.Output == "" {
+		return c.replaceOverNetwork(ctx, fleet)
+	}
+	if count := len(fleet.Origin.Replicas); count > 1 && c.OriginDir == "" {
+		return fmt.Errorf("--origin-dir is missing, expected the directory of the one of the %d origin replicas that was active last: another may lack acknowledged writes", count)
+	}
 	originDirectory := cmp.Or(c.OriginDir, filepath.Join(fleet.GetDataRoot(), fleet.GetOrigin().Name))
 	if err := c.checkBudget(fleet, originDirectory); err != nil {
 		return err
 	}
+	if !c.AcceptStandby {
+		if err := provision.CheckActiveLast(fleet, originDirectory); err != nil {
+			return err
+		}
+	}
 	output := cmp.Or(c.Output, fleet.GetDataRoot())
-	start, err := provision.CreateLog(ctx, fleet, originDirectory, output)
+	start, err := provision.CreateLog(ctx, fleet, originDirectory, output, *c.Budget, c.AdoptSlot)
 	if err != nil {
 		return err
 	}
-	if err := provision.SaveBudget(fleet, originDirectory, *c.Budget); err != nil {
-		return fmt.Errorf("save the budget; empty the replicas' directories and repeat the command: %w", err)
-	}
 	fmt.Printf("Created a log that starts after offset %v. Each replica's data directory is in %s.\n", start, output)
+	if len(fleet.Origin.Replicas) > 1 {
+		fmt.Println("Empty the directories of the other origin replicas.")
+	}
 	fmt.Printf("%s starts with a budget of %d reads/s.\n", fleet.GetOrigin().Name, fleet.GetShard().GetPart(*c.Budget))
 	return nil
+}
+
+func (c *createLogCommand) replaceOverNetwork(ctx context.Context, fleet *config.Fleet) error {
+	if c.Budget == nil {
+		return fmt.Errorf("--budget is missing, expected the fleet's last budget, which is %d unless lodestar budget has changed it", fleet.GetWhole().Origin.Budget)
+	}
+	if err := origin.CheckFleetBudget(*c.Budget, fleet.GetShard().GetCount()); err != nil {
+		return err
+	}
+	coordinator, _, err := c.newCoordinator()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := limitWait(ctx, c.Timeout)
+	defer cancel()
+	plan, err := coordinator.ReplaceLog(ctx, fleet, provision.Replacement{FleetBudget: *c.Budget, IsAdopting: c.AdoptSlot, AcceptsStandby: c.AcceptStandby})
+	if err == nil {
+		printCreatedLog(plan.GetStart())
+	}
+	return err
 }
 
 // checkBudget accepts no default. An operator may have lowered the configured budget, and only the lost log could show that the stored one is the last.

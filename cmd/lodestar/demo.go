@@ -28,7 +28,7 @@ func (c *demoCommand) Run(ctx context.Context) error {
 	}
 	verify := verifyCommand{reportFlags: c.reportFlags, Keep: c.Keep}
 	return verify.runScenario(ctx, demo, scenario.RunOptions{
-		OnFleetReady:   func(fleet *localcluster.Fleet) error { return c.startStatusPage(ctx, fleet) },
+		OnFleetReady:   c.startStatusPage,
 		RunBesideSteps: readWithStockClient,
 	})
 }

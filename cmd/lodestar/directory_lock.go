@@ -14,7 +14,7 @@ import (
 
 var errDirectoryInUse = errors.New("another process is using it; stop that process, or choose another --data-dir")
 
-// lockDataDirectory creates a cache node's directory, and locks it until unlock
+// lockDataDirectory creates a process's directory, and locks it until unlock
 // is called or the process exits. The lock needs no file, so it works on a full disk.
 func lockDataDirectory(path string) (unlock func(), err error) {
 	if err := os.MkdirAll(path, 0o750); err != nil {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"example.com/lodestar/internal/admin/operate"
 )
 
 type drainCommand struct {
@@ -15,15 +17,14 @@ type drainCommand struct {
 }
 
 func (c *drainCommand) Run(ctx context.Context) error {
-	operator, err := c.connect()
-	if err != nil {
-		return err
-	}
+	return c.runOperation(ctx, c.Timeout, c.drainNode)
+}
+
+func (c *drainCommand) drainNode(ctx context.Context, operator *operate.Operator) error {
 	operator.NodeShard = c.Shard
-	ctx, cancel := limitWait(ctx, c.Timeout)
-	defer cancel()
 	if c.Cancel {
-		if err = operator.CancelDrain(ctx, c.Node); err == nil {
+		err := operator.CancelDrain(ctx, c.Node)
+		if err == nil {
 			fmt.Printf("%s stays in the fleet.\n", c.Node)
 		}
 		return err

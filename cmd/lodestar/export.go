@@ -51,10 +51,11 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	}
 	for _, shard := range shards {
 		options.Shard = shard.GetShard()
-		if err := c.exportShard(ctx, shard, options); err != nil {
+		originName, err := c.exportShard(ctx, shard, options)
+		if err != nil {
 			return err
 		}
-		fmt.Printf("The export is in %s, on the machine of %s.\n", c.Output, shard.GetOrigin().Name)
+		fmt.Printf("The export is in %s, on the machine of %s.\n", c.Output, originName)
 	}
 	return nil
 }
@@ -68,19 +69,17 @@ func (c *exportCommand) selectShards(fleet *config.Fleet) ([]*config.Fleet, erro
 	return []*config.Fleet{shard}, err
 }
 
-func (c *exportCommand) exportShard(ctx context.Context, shard *config.Fleet, options host.ExportOptions) error {
+func (c *exportCommand) exportShard(ctx context.Context, shard *config.Fleet, options host.ExportOptions) (originName string, _ error) {
 	if c.DataDir != "" {
 		reporter := progress.NewReporter(os.Stderr)
 		options.OnProgress = func(doneCount, partitionCount int) {
 			reporter.ReportCount("Exporting", int64(doneCount), int64(partitionCount), "partitions")
 		}
-		return simulated.Export(ctx, vfs.Default, c.DataDir, options)
+		return "this command", simulated.Export(ctx, vfs.Default, c.DataDir, options)
 	}
 	loaded, err := shard.LoadOperator(c.TokenFile)
 	if err != nil {
-		return err
+		return "", err
 	}
-	return newOperator(loaded).FollowExport(ctx, shard.GetOrigin().GetStatusMember(), func() error {
-		return host.RequestExport(ctx, loaded.HTTPClient, shard.GetOrigin().HTTPAddr, options)
-	})
+	return newOperator(loaded).ExportOrigin(ctx, options)
 }

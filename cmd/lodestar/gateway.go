@@ -22,8 +22,12 @@ import (
 	"example.com/lodestar/internal/security/pki"
 )
 
-// tokenReloadInterval is the period at which a gateway reads its token for the cache nodes.
-const tokenReloadInterval = time.Second
+const (
+	// tokenReloadInterval is the period at which a gateway reads its token for the cache nodes.
+	tokenReloadInterval = time.Second
+	// minShedConnectionAge spaces the reconnections of a client that keeps returning.
+	minShedConnectionAge = time.Second
+)
 
 type gatewayCommand struct {
 	keyServerFlags `embed:""`
@@ -43,19 +47,24 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	plan := gateway.PlanMemory(int64(fleet.Gateway.GetMemory()), runtime.GOMAXPROCS(0))
+	memoryBytes, err := fleet.ResolveMemory(pki.RoleGateway)
+	if err != nil {
+		return err
+	}
+	plan := gateway.PlanMemory(memoryBytes, runtime.GOMAXPROCS(0))
 	rpc.LimitIdleBuffers(plan.WriteBytes)
-	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), config.ComputeMaxThreadCount(int64(fleet.Gateway.GetMemory()))))
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), config.ComputeMaxThreadCount(memoryBytes)))
 	process, err := c.startProcess(fleet, pki.RoleGateway, member, plan.ClientBytes)
 	if err != nil {
 		return err
 	}
+	logResources(process, memoryBytes)
 	defer heaplimit.Enforce(func() int64 { return plan.HeapBytes }, heaplimit.MaxExcessBytes, nil, func(excessBytes int64) {
 		process.Logger.Warn("the live heap needs more than its share of gateway.memory", "share_bytes", plan.HeapBytes, "excess_bytes", excessBytes)
 	})()
 	driver := router.NewDriver(
 		router.Config{
-			Region: c.Region, Credentials: native.Credentials{Password: token}, NeedsEvidence: true, MaxIncompleteReplyBytes: plan.ReplyBytes,
+			Region: c.Region, Credentials: native.Credentials{Password: token}, NeedsEvidence: true, BoundsWrites: true, MaxIncompleteReplyBytes: plan.ReplyBytes,
 			Timeout: fleet.Cache.RequestTimeout.Duration, MaxPendingKeys: plan.MaxPendingCount, MaxPendingWriteBytes: plan.WriteBytes, DispatcherCount: plan.DispatcherCount,
 		},
 		router.DriverOptions{Dial: process.DialStream, GetTLSConfig: process.GetClientPortTLSConfig})
@@ -64,19 +73,23 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	go reloadToken(ctx, process, driver, token)
 
 	server, shedder := newKeyServer(ctx, process, &c.keyServerFlags), new(flow.Shedder)
+	proxyOptions := gateway.ProxyOptions{
+		Member: member, Memory: plan, RequestTimeout: fleet.Cache.RequestTimeout.Duration, MaxStaleByFamily: fleet.GetMaxStaleByFamily(),
+		Registerer: process.Registry, Traffic: process.Traffic,
+	}
+	proxyOptions.SetDriver(driver)
 	var node *gateway.Gateway
 	process.Loop.Do(func() {
 		node = gateway.New(process.Loop, gateway.Options{
-			Member: member, Shards: listShardAddresses(fleet),
-			Router: driver.Router, AttachLoop: driver.AttachLoop, Dispatchers: listDispatchers(driver), SelectDispatcher: func() int { return driver.SelectExecutor().Index },
-			Memory: plan, RequestTimeout: fleet.Cache.RequestTimeout.Duration,
-			Shedder: shedder, OpenClientPort: server.openClientPort, Logger: process.Logger, Registerer: process.Registry,
+			ProxyOptions: proxyOptions, Shards: listShardAddresses(fleet), Router: driver.Router,
+			Shedder: shedder, OpenClientPort: server.openClientPort, Logger: process.Logger,
+			IsAccused: func() bool { return server.native.IsAccused() },
 			ShedClients: func(fraction float64, maxCount int) {
-				server.resp.ShedConnections(min(int(fraction*float64(server.resp.GetConnectionCount())), maxCount))
+				server.resp.ShedConnections(min(int(fraction*float64(server.resp.GetConnectionCount())), maxCount), minShedConnectionAge)
 			},
 		})
 		server.attachNode(node, plan.TLSBytes, resp.Options{
-			Shedder: shedder, CountRefusals: node.CountRefusals, GetEndpoints: node.GetEndpoints, ShardCount: keyspace.ShardCount(len(fleet.ListShards())),
+			Shedder: shedder, CountRefusals: node.CountRefusals, GetStatistics: node.GetStatistics, GetEndpoints: node.GetEndpoints, ShardCount: keyspace.ShardCount(len(fleet.ListShards())),
 		})
 		server.native.GetGateways, server.native.GetShardPlacement = node.GetGateways, node.GetShardPlacement
 	})
@@ -93,18 +106,15 @@ func registerRouterMetrics(registerer prometheus.Registerer, driver *router.Driv
 		func() float64 { return float64(driver.CountActiveExecutors()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "lodestar_gateway_node_messages_total", Help: "Messages sent to cache nodes, pings included."},
 		func() float64 { return float64(driver.Router.GetStatistics().MessageCount) })
-}
-
-func listDispatchers(driver *router.Driver) (dispatchers []gateway.Dispatcher) {
-	for _, executor := range driver.Executors {
-		dispatchers = append(dispatchers, executor)
-	}
-	return dispatchers
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "lodestar_gateway_hedges_total", Help: "Late key reads that were also sent to a second node."},
+		func() float64 { return float64(driver.Router.GetStatistics().HedgeCount) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "lodestar_gateway_stalling_processes", Help: "Cache nodes and gateways that this gateway finds to keep stalling."},
+		func() float64 { return float64(driver.Router.GetStatistics().StallingLinkCount) })
 }
 
 func listShardAddresses(fleet *config.Fleet) (shards []gateway.ShardAddresses) {
 	for _, shard := range fleet.ListShards() {
-		shards = append(shards, gateway.ShardAddresses{Origin: shard.ListRPCAddresses(pki.RoleOrigin)[0], Logs: shard.ListRPCAddresses(pki.RoleLog)})
+		shards = append(shards, gateway.ShardAddresses{Origins: shard.ListRPCAddresses(pki.RoleOrigin), Logs: shard.ListRPCAddresses(pki.RoleLog)})
 	}
 	return shards
 }

@@ -21,10 +21,7 @@ func (c *initCommand) Run() error {
 		return err
 	}
 	for _, start := range starts {
-		if shard := start.LogID.GetShard(); !shard.IsWhole() {
-			fmt.Printf("Shard %d: ", shard.GetIndex())
-		}
-		fmt.Printf("Created a log that starts after offset %v.\n", start)
+		printCreatedLog(start)
 	}
 	fmt.Printf(`Copy the config file and %[1]s/ROLE to each machine. Keep %[1]s/authority here.
 Move each directory in %s to the machine of the process of that name, and keep no copy.

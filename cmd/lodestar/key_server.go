@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -21,12 +22,18 @@ import (
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/frontend/quota"
 	"example.com/lodestar/internal/frontend/resp"
+	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/security/secrets"
 )
+
+// codeMappingBytes is the argument of codepages.Release.
+const codeMappingBytes = 128 << 10
 
 // keyServerFlags are those of a role that serves keys: a cache node or a gateway.
 type keyServerFlags struct {
 	daemon.Options `embed:""`
+	scaleDownFlags `embed:""`
 	Region         string        `required:"" env:"LODESTAR_REGION" help:"Region of this process, one of the config file's regions."`
 	Host           string        `env:"LODESTAR_HOST" default:"${hostname}" help:"Host name or IP address by which other processes and clients reach this one."`
 	Name           string        `env:"LODESTAR_NAME" default:"${hostname}" help:"Name of this process, unique in the fleet and the same at each start."`
@@ -67,6 +74,10 @@ func (c *keyServerFlags) startProcess(fleet *config.Fleet, role pki.Role, member
 	})
 }
 
+func logResources(process *daemon.Process, memoryBytes int64) {
+	process.Logger.Info("resource limits", "memory_bytes", memoryBytes, "core_count", runtime.GOMAXPROCS(0))
+}
+
 // keyServer runs the RESP, native and HTTP servers of a role that serves keys.
 type keyServer struct {
 	flags   *keyServerFlags
@@ -83,7 +94,7 @@ func newKeyServer(ctx context.Context, process *daemon.Process, flags *keyServer
 	if !process.IsHostInCertificate() {
 		process.Logger.Warn(fmt.Sprintf("cluster clients will reject this node's certificate; change --host, or add it to %s.hosts and run lodestar certs renew", process.Self.Role), "host", flags.Host)
 	}
-	if err := codepages.Release(); err != nil {
+	if err := codepages.Release(codeMappingBytes); err != nil {
 		process.Logger.Warn("cannot release the unused pages of the executable; they count as resident memory", "error", err)
 	}
 	s := &keyServer{flags: flags, process: process, respListeners: make(chan net.Listener, 1)}
@@ -119,6 +130,10 @@ func (s *keyServer) attachNode(node frontend.Node, tlsBytes int64, options resp.
 	})
 	s.native = native.NewServer(node, bufferLimit, p.Logger)
 	s.native.Shedder, s.native.Regions = options.Shedder, p.Fleet.Regions
+	s.native.CanAnnounce = func(_ net.Conn, grant *auth.Grant) bool {
+		// A fleet that needs no credentials cannot tell a gateway from an application.
+		return grant.GetUser() == secrets.GatewayUser || grant == p.Authenticator.GetAnonymousGrant() && grant.GetAccess() >= auth.AccessWrite
+	}
 	options.Node, options.BufferLimit, options.AdoptNative = node, bufferLimit, s.native.Adopt
 	options.Logger, options.Registerer, options.Authenticator = p.Logger, p.Registry, p.Authenticator
 	s.resp = resp.NewServer(options)
@@ -126,10 +141,11 @@ func (s *keyServer) attachNode(node frontend.Node, tlsBytes int64, options resp.
 
 // serve drains when ctx ends. The role runs until the RESP server has stopped, also
 // after a fatal error, to complete the pending requests.
-func (s *keyServer) serve(ctx context.Context, role daemon.Role, checkReady func() error) error {
+func (s *keyServer) serve(ctx context.Context, role scalableRole, checkReady func() error) error {
 	processContext, stopProcess := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stopProcess(nil)
 	context.AfterFunc(ctx, func() {
+		s.flags.leaveIfScaledDown(s.clientContext, role, s.process.Logger)
 		s.process.Drain(role)
 		time.Sleep(s.flags.DrainDelay)
 		s.closeClients(nil)

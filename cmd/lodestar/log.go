@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/admin/provision"
 	"example.com/lodestar/internal/changelog"
 	"example.com/lodestar/internal/daemon"
 	"example.com/lodestar/internal/security/auth"
@@ -23,8 +24,21 @@ type logCommand struct {
 }
 
 func (c *logCommand) Run(ctx context.Context) error {
+	participant := new(provision.LogParticipant)
+	return repeatRuns(ctx, func() error { return c.runReplica(ctx, participant) })
+}
+
+func (c *logCommand) runReplica(ctx context.Context, participant *provision.LogParticipant) error {
 	process, err := daemon.StartServer(c.Options, pki.RoleLog, c.Name)
 	if err != nil {
+		return err
+	}
+	unlock, err := lockDataDirectory(process.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if err := participant.PrepareDirectory(process); err != nil {
 		return err
 	}
 	fleet := process.Fleet
@@ -34,8 +48,8 @@ func (c *logCommand) Run(ctx context.Context) error {
 	process.Loop.Do(func() {
 		replica, err = changelog.NewReplica(process.Loop, changelog.Options{
 			FS: vfs.Default, Directory: process.DataDirectory, Replicas: fleet.ListRPCAddresses(pki.RoleLog), ReplicaIndex: process.Self.Index,
-			HasSpare: fleet.Log.HasSpare(),
-			Shard:    fleet.GetShard(), GetWallTime: time.Now, OnFailure: func(cause error) { cancel(fmt.Errorf("%w: %w", daemon.ErrFatal, cause)) },
+			HasSpare: fleet.Log.HasSpare(), DirectoryLockID: describeDirectoryLock(process.DataDirectory).ID,
+			Shard: fleet.GetShard(), GetWallTime: time.Now, OnFailure: func(cause error) { cancel(fmt.Errorf("%w: %w", daemon.ErrFatal, cause)) },
 			Retention: fleet.Log.Retention.Duration, RetentionBytes: int64(fleet.Log.RetentionBytes),
 			InitialNodes: fleet.Cache.InitialNodes, FailureGrace: fleet.Cache.FailureGrace.Duration, LockedNodes: fleet.Emulation.LockedNodes,
 			MaxStale: slices.Max(append(slices.Collect(maps.Values(fleet.GetMaxStaleByFamily())), 0)),
@@ -49,5 +63,6 @@ func (c *logCommand) Run(ctx context.Context) error {
 	daemon.HandleOperation(process, auth.AccessAdmin, "POST "+status.RemovalPath, func(removal *status.Removal, reply func(any, error)) {
 		reply(struct{}{}, replica.RemoveNodes(removal))
 	})
+	defer participant.ServeReplica(process, replica, cancel)()
 	return errors.Join(process.Serve(ctx, replica, replica.CheckReady), replica.Close())
 }

@@ -50,6 +50,17 @@ func newOperator(loaded *config.Operator) *operate.Operator {
 	return operator
 }
 
+// runOperation connects, and calls run with a context that ends after timeout, unless that is 0.
+func (f *fleetFlags) runOperation(ctx context.Context, timeout time.Duration, run func(context.Context, *operate.Operator) error) error {
+	operator, err := f.connect()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := limitWait(ctx, timeout)
+	defer cancel()
+	return run(ctx, operator)
+}
+
 // limitWait returns a context that ends after timeout, unless that is 0.
 func limitWait(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	if timeout == 0 {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,12 +13,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/lodestar/internal/admin/operate"
+	"example.com/lodestar/internal/admin/provision"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/connector/postgres"
 	"example.com/lodestar/internal/daemon"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
+	"example.com/lodestar/internal/origin/rowstore"
 	"example.com/lodestar/internal/origin/simulated"
 	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/security/pki"
@@ -27,33 +30,65 @@ import (
 type originCommand struct {
 	daemon.Options   `embed:""`
 	config.ShardFlag `embed:""`
+	Name             string `env:"LODESTAR_NAME" help:"origin for the first of origin.replicas, which is the default, and then origin-1 and so on. With shards, origin-sS and origin-sS-N."`
+}
+
+func (c *originCommand) startProcess() (*daemon.Process, error) {
+	if c.Name != "" && c.Shard == nil {
+		return daemon.StartServer(c.Options, pki.RoleOrigin, c.Name)
+	}
+	fleet, err := c.LoadShard(c.FileFlags)
+	if err != nil {
+		return nil, err
+	}
+	self, err := fleet.FindServer(pki.RoleOrigin, cmp.Or(c.Name, fleet.GetOrigin().Name))
+	if err != nil {
+		return nil, err
+	}
+	return daemon.Start(c.Options, fleet, self)
 }
 
 func (c *originCommand) Run(ctx context.Context) error {
-	fleet, err := c.LoadShard(c.FileFlags)
+	participant := new(provision.OriginParticipant)
+	return repeatRuns(ctx, func() error { return c.runOrigin(ctx, participant) })
+}
+
+func (c *originCommand) runOrigin(ctx context.Context, participant *provision.OriginParticipant) error {
+	process, err := c.startProcess()
 	if err != nil {
 		return err
 	}
-	process, err := daemon.Start(c.Options, fleet, fleet.GetOrigin())
-	if err != nil {
-		return err
-	}
+	fleet := process.Fleet
 	// Pebble keeps its memory off the heap, which is so small that it would be collected 17 times a second.
 	debug.SetGCPercent(400)
 	settings := fleet.Origin
+	var lockID uint64
+	// Opening the store reports a directory that is in use or unusable.
+	if unlock, err := lockDataDirectory(process.DataDirectory); err == nil {
+		defer unlock()
+		lockID = describeDirectoryLock(process.DataDirectory).ID
+	}
+	if reason, err := participant.FindHoldReason(process); err != nil {
+		return err
+	} else if reason != nil {
+		return participant.ServeHeld(ctx, process, reason)
+	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	server, closeOrigin, err := startOrigin(process, &c.FileFlags, host.Options{
 		Options: origin.Options{
 			Shard: fleet.GetShard(), Logs: fleet.ListRPCAddresses(pki.RoleLog), Budget: fleet.GetWhole().Origin.Budget,
 			Peers: listOtherOrigins(fleet), Address: process.Self.RPCAddr,
+			Replicas: listOriginReplicas(fleet), ReplicaIndex: process.Self.Index, LockID: lockID,
 			Latency: settings.Simulated.Latency.Duration, SlowLatency: settings.Simulated.SlowLatency.Duration, SlowShare: settings.Simulated.SlowShare,
 			OnFatal: func(cause error) { stop(fmt.Errorf("%w: %w", daemon.ErrFatal, cause)) },
 			Logger:  process.Logger, Registerer: process.Registry,
 		},
-		FS: vfs.Default, Directory: process.DataDirectory, InlineLimit: int(settings.InlineLimit), StartedAt: time.Now(),
+		FS: vfs.Default, Directory: process.DataDirectory, InlineLimit: int(settings.InlineLimit), GetWallTime: time.Now,
 	})
-	if err != nil {
+	if errors.Is(err, rowstore.ErrNoDatabase) || errors.Is(err, rowstore.ErrNotBound) {
+		return participant.ServeHeld(ctx, process, fmt.Errorf("%w; a new fleet needs lodestar bootstrap, and one that has lost this disk needs lodestar create-log", err))
+	} else if err != nil {
 		return fmt.Errorf("%w: %w", daemon.ErrFatal, err)
 	}
 	process.Registry.MustRegister(server.NewAuditCollector())
@@ -70,11 +105,23 @@ func (c *originCommand) Run(ctx context.Context) error {
 			reply(request, err)
 		})
 	})
+	daemon.HandleOperation(process, auth.AccessAdmin, "POST "+status.PromotionPath, func(request *status.Promotion, reply func(any, error)) {
+		server.Promote(request.Name, func(err error) { reply(struct{}{}, err) })
+	})
 	handleOriginScans(process, server.GetScanner())
+	defer participant.ServeOrigin(process, server.Server, stop)()
 	process.HTTPServer.BaseContext = func(net.Listener) context.Context { return ctx }
 	err = process.Serve(ctx, server, server.CheckAvailable)
 	stop(nil)
 	return errors.Join(err, closeOrigin())
+}
+
+func listOriginReplicas(fleet *config.Fleet) (replicas []origin.ReplicaAddress) {
+	addresses := fleet.ListRPCAddresses(pki.RoleOrigin)
+	for index, server := range fleet.ListServers(pki.RoleOrigin) {
+		replicas = append(replicas, origin.ReplicaAddress{Name: server.Name, Address: addresses[index]})
+	}
+	return replicas
 }
 
 func listOtherOrigins(own *config.Fleet) (addresses []rpc.Address) {
@@ -100,6 +147,7 @@ func startOrigin(process *daemon.Process, files *config.FileFlags, options host.
 			process.Loop.Go(func() { mappings, err = reloadMappings(started, files, options.Shard.GetIndex()) }, func() { reply(mappings, err) })
 		})
 		handleStandbyOperations(process, started)
+		handleSamples(process, started.GetBackend())
 		return started.Host, started.Close, nil
 	}
 	started, err := simulated.Start(process.Loop, options)

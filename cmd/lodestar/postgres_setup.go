@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 
 	"example.com/lodestar/internal/config"
@@ -12,12 +13,14 @@ import (
 )
 
 type postgresSetupCommand struct {
-	Config   string              `env:"LODESTAR_CONFIG" default:"lodestar.toml" placeholder:"FILE" help:"File with an [origin.postgres] table. The default is lodestar.toml."`
-	Apply    bool                `xor:"action" help:"Run the SQL instead of only printing it."`
-	DropSlot bool                `xor:"action" help:"Only drop the stopped origin's replication slot, as pg_upgrade requires. Its next start empties the cache."`
-	AdminURL string              `name:"admin-url" env:"LODESTAR_POSTGRES_ADMIN_URL" placeholder:"URL" help:"Run the SQL on this connection, such as the tables' owner's, instead of the config file's."`
-	Shards   keyspace.ShardCount `default:"1" help:"The --shards of lodestar up, for a file without [[shards]]."`
-	Shard    *int                `placeholder:"INDEX" help:"Set up only this shard. The default is all."`
+	Config         string              `env:"LODESTAR_CONFIG" default:"lodestar.toml" placeholder:"FILE" help:"File with an [origin.postgres] table. The default is lodestar.toml."`
+	Dir            string              `placeholder:"DIR" help:"Use DIR/lodestar.toml instead, such as the file that lodestar up writes."`
+	Apply          bool                `xor:"action" help:"Run the SQL instead of only printing it."`
+	DropSlot       bool                `xor:"action" help:"Only drop the stopped origin's replication slots, as pg_upgrade requires. Its next start empties the cache."`
+	AdminURL       string              `name:"admin-url" env:"LODESTAR_POSTGRES_ADMIN_URL" placeholder:"URL" help:"Run the SQL on this connection, such as the tables' owner's, instead of the config file's."`
+	Shards         keyspace.ShardCount `default:"1" help:"The --shards of lodestar up, for a file without [[shards]]."`
+	OriginReplicas int                 `default:"1" help:"The --origin-replicas of lodestar up, for a file that lists none."`
+	Shard          *int                `placeholder:"INDEX" help:"Set up only this shard. The default is all."`
 }
 
 func (c *postgresSetupCommand) Run(ctx context.Context) error {
@@ -32,7 +35,7 @@ func (c *postgresSetupCommand) Run(ctx context.Context) error {
 			prefix = fmt.Sprintf("shard %d: ", shard.GetShard().GetIndex())
 			fmt.Printf("-- %s%q\n", prefix, shard.Origin.Postgres.URL)
 		}
-		if err := c.setUpDatabase(ctx, shard.Origin.Postgres); err != nil {
+		if err := c.setUpDatabase(ctx, shard.Origin.Postgres, max(len(shard.Origin.Replicas), c.OriginReplicas, 1)); err != nil {
 			problems = append(problems, fmt.Errorf("%s%w", prefix, err))
 		}
 	}
@@ -40,7 +43,11 @@ func (c *postgresSetupCommand) Run(ctx context.Context) error {
 }
 
 func (c *postgresSetupCommand) selectShards() ([]*config.Fleet, error) {
-	fleet, err := config.LoadPostgres(c.Config)
+	path := c.Config
+	if c.Dir != "" {
+		path = filepath.Join(c.Dir, config.FileName)
+	}
+	fleet, err := config.LoadPostgres(path)
 	switch {
 	case err != nil:
 		return nil, err
@@ -60,7 +67,7 @@ func (c *postgresSetupCommand) selectShards() ([]*config.Fleet, error) {
 	return shards, nil
 }
 
-func (c *postgresSetupCommand) setUpDatabase(ctx context.Context, database *config.Postgres) error {
+func (c *postgresSetupCommand) setUpDatabase(ctx context.Context, database *config.Postgres, replicaCount int) error {
 	if c.DropSlot {
 		err := postgres.DropSlot(ctx, database)
 		if err == nil {
@@ -73,6 +80,12 @@ func (c *postgresSetupCommand) setUpDatabase(ctx context.Context, database *conf
 	}
 	if err := postgres.CheckReady(ctx, database); err != nil {
 		return err
+	}
+	if err := postgres.CheckCapacity(ctx, database, replicaCount); err != nil {
+		return err
+	}
+	if replicaCount > 1 {
+		fmt.Printf("-- The origin's replicas use the slots %s.\n", strings.Join(postgres.ListReplicaSlots(database, replicaCount), ", "))
 	}
 	notes, err := postgres.ClassifyStandbys(ctx, database)
 	for _, note := range notes {
@@ -89,7 +102,10 @@ func (c *postgresSetupCommand) setUpDatabase(ctx context.Context, database *conf
 func (c *postgresSetupCommand) solveProblems(ctx context.Context, database *config.Postgres) error {
 	problems, err := postgres.FindProblems(ctx, database)
 	for _, problem := range problems {
-		fmt.Printf("-- %s\n", strings.NewReplacer("\n", " ", "\r", " ").Replace(problem.Description))
+		printSQLComment(problem.Description)
+		if problem.Cost != "" {
+			printSQLComment("Cost: " + problem.Cost + ".")
+		}
 		if problem.Statement != "" {
 			fmt.Printf("%s;\n", problem.Statement)
 		}
@@ -99,9 +115,15 @@ func (c *postgresSetupCommand) solveProblems(ctx context.Context, database *conf
 		return err
 	case !problems.HasStatements():
 		return errors.New("the database is not ready: first solve each problem above that has no statement")
+	case problems.HasManual():
+		return errors.New("the database is not ready: read the costs above, and run the statements yourself; --apply changes no replica identity to FULL, or beside another publication")
 	case !c.Apply:
 		return errors.New("the database is not ready: run the statements above, or repeat with --apply")
 	default:
 		return postgres.ApplyStatements(ctx, database, c.AdminURL, problems)
 	}
+}
+
+func printSQLComment(text string) {
+	fmt.Printf("-- %s\n", strings.NewReplacer("\n", " ", "\r", " ").Replace(text))
 }

@@ -20,12 +20,10 @@ type reloadCommand struct {
 }
 
 func (c *reloadCommand) Run(ctx context.Context) error {
-	operator, err := c.connect()
-	if err != nil {
-		return err
-	}
-	ctx, cancel := limitWait(ctx, c.Timeout)
-	defer cancel()
+	return c.runOperation(ctx, c.Timeout, c.reloadMappings)
+}
+
+func (c *reloadCommand) reloadMappings(ctx context.Context, operator *operate.Operator) error {
 	replies, err := operator.ReloadMappings(ctx)
 	if err != nil {
 		return err

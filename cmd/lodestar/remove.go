@@ -15,17 +15,13 @@ type removalFlags struct {
 
 // runRemoval prints the text that remove returns, if it succeeds.
 func (f *removalFlags) runRemoval(ctx context.Context, remove func(context.Context, *operate.Operator) (string, error)) error {
-	operator, err := f.connect()
-	if err != nil {
+	return f.runOperation(ctx, f.Timeout, func(ctx context.Context, operator *operate.Operator) error {
+		text, err := remove(ctx, operator)
+		if err == nil {
+			fmt.Println(text)
+		}
 		return err
-	}
-	ctx, cancel := limitWait(ctx, f.Timeout)
-	defer cancel()
-	text, err := remove(ctx, operator)
-	if err == nil {
-		fmt.Println(text)
-	}
-	return err
+	})
 }
 
 type removeNodeCommand struct {

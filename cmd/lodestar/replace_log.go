@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"example.com/lodestar/internal/admin/operate"
 )
 
 type replaceLogCommand struct {
@@ -14,12 +16,10 @@ type replaceLogCommand struct {
 }
 
 func (c *replaceLogCommand) Run(ctx context.Context) error {
-	operator, err := c.connect()
-	if err != nil {
-		return err
-	}
-	ctx, cancel := limitWait(ctx, c.Timeout)
-	defer cancel()
+	return c.runOperation(ctx, c.Timeout, c.replaceReplica)
+}
+
+func (c *replaceLogCommand) replaceReplica(ctx context.Context, operator *operate.Operator) error {
 	unreachableNames, err := operator.ReplaceLogReplica(ctx, c.Replica)
 	if err != nil {
 		return err

@@ -19,12 +19,13 @@ const maxListedSeeds = 20
 const heapBytesPerWorker = 256 << 20
 
 type simulateCommand struct {
-	Seed     uint64              `default:"1" help:"First seed."`
-	Count    uint64              `default:"1000" help:"Number of consecutive seeds. They run on GOMAXPROCS cores."`
-	Shards   keyspace.ShardCount `default:"1" help:"Number of shards, each with the servers and cache nodes that the seed draws."`
-	Database bool                `help:"Put the fleet in front of an in-memory database that applications also write directly."`
-	Trace    bool                `xor:"mode" help:"Run only --seed, and print every message, operation, log line and fault."`
-	Nodes    int                 `xor:"mode" help:"Run one fleet of this many cache nodes, and report its control traffic."`
+	Seed           uint64              `default:"1" help:"First seed."`
+	Count          uint64              `default:"1000" help:"Number of consecutive seeds. They run on GOMAXPROCS cores."`
+	Shards         keyspace.ShardCount `default:"1" help:"Number of shards, each with the servers and cache nodes that the seed draws."`
+	Database       bool                `help:"Put the fleet in front of an in-memory database that applications also write directly."`
+	OriginReplicas bool                `help:"Give each origin two or three replicas, and add failovers to the faults."`
+	Trace          bool                `xor:"mode" help:"Run only --seed, and print every message, operation, log line and fault."`
+	Nodes          int                 `xor:"mode" help:"Run one fleet of this many cache nodes, and report its control traffic."`
 }
 
 func (c *simulateCommand) Run(ctx context.Context) error {
@@ -36,6 +37,8 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 		return errors.Join(output.Flush(), checkResult(result))
 	case c.Nodes != 0 && c.Database:
 		return errors.New("--nodes runs on the simulated origin: omit --database")
+	case c.Nodes != 0 && c.OriginReplicas:
+		return errors.New("--nodes runs a single origin: omit --origin-replicas")
 	case c.Nodes != 0 && c.Shards > 1:
 		return errors.New("--nodes reports the traffic within one shard: omit --shards, and give the size of a shard")
 	case c.Nodes != 0:
@@ -54,7 +57,7 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 
 func (c *simulateCommand) buildOptions() *sim.BatchOptions {
 	return &sim.BatchOptions{
-		FirstSeed: c.Seed, SeedCount: c.Count, ShardCount: c.Shards, HasDatabase: c.Database, WorkerCount: runtime.GOMAXPROCS(0),
+		FirstSeed: c.Seed, SeedCount: c.Count, ShardCount: c.Shards, HasDatabase: c.Database, HasStandbys: c.OriginReplicas, WorkerCount: runtime.GOMAXPROCS(0),
 		OnFailure: func(result *sim.Result) { fmt.Print(result) },
 	}
 }

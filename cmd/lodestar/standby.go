@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +19,7 @@ import (
 type standbyCommand struct {
 	List     standbyListCommand     `cmd:"" default:"withargs" help:"List the standbys that must acknowledge each marker."`
 	Withdraw standbyWithdrawCommand `cmd:"" help:"State that a standby is not and will not be promoted, so that reads continue without it. It returns when it next attaches and has caught up."`
-	Restore  standbyRestoreCommand  `cmd:"" help:"Undo the withdrawal of a standby that has stayed attached."`
+	Restore  standbyRestoreCommand  `cmd:"" help:"Undo the withdrawal of a standby."`
 }
 
 type standbyFlags struct {
@@ -38,7 +37,7 @@ func (c *standbyListCommand) Run(ctx context.Context) error {
 
 type standbyArguments struct {
 	standbyFlags `embed:""`
-	Target       string `arg:"" name:"name-or-host" help:"The standby's slot, or else its application_name, or its HOST:PORT in url."`
+	Target       string `arg:"" name:"standby" help:"The standby's HOST or HOST:PORT in url, or another name that list prints."`
 }
 
 type standbyWithdrawCommand struct {
@@ -68,28 +67,20 @@ func (f *standbyFlags) callStandbys(ctx context.Context, path string, request *s
 		return err
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "ORIGIN\tSTANDBY\tHOSTS IN URL\tSTATE")
+	fmt.Fprintln(table, "ORIGIN\tSTANDBY\tSTATE")
 	for _, origin := range slices.Sorted(maps.Keys(replies)) {
 		for _, standby := range replies[origin] {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", origin, cmp.Or(standby.Name, "-"), cmp.Or(strings.Join(standby.Hosts, ","), "-"), describeStandby(&standby))
+			fmt.Fprintf(table, "%s\t%s\t%s\n", origin, standby.Name, describeStandby(&standby))
 		}
 	}
 	return errors.Join(err, table.Flush())
 }
 
 func describeStandby(standby *status.Standby) string {
-	switch {
-	case standby.Problem != "":
+	if standby.Problem != "" {
 		return "missing: " + strings.Join(strings.Fields(standby.Problem), " ")
-	case standby.Count == 0:
-		return "withdrawn"
-	case standby.Name == "":
-		return "unidentified"
-	case standby.Count > 1:
-		return fmt.Sprintf("promotable (%d standbys)", standby.Count)
-	default:
-		return "promotable"
 	}
+	return string(standby.State)
 }
 
 // handleStandbyOperations runs in the origin's process.

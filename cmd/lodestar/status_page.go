@@ -42,11 +42,30 @@ func (c *statusPageCommand) Run(ctx context.Context) error {
 // listenForViewers prints the page's address, and returns the function that serves it until its context ends.
 func (c *statusPageCommand) listenForViewers(operator *config.Operator, flagName string) (func(context.Context) error, error) {
 	logger := logging.NewServerLogger(c.Options, nil).With("process", "status-page")
-	credentials, err := daemon.LoadCredentials(operator.Fleet, c.Role, logger)
+	listener, err := listenForMonitors(operator.Fleet, c.Role, flagName, c.Listen, logger)
 	if err != nil {
 		return nil, err
 	}
-	tcp, err := credentials.Listen(c.Listen)
+	fmt.Printf("Status page: %s\n", listener.baseURL)
+	return func(ctx context.Context) error {
+		go listener.credentials.Watch(ctx)
+		return statuspage.Serve(ctx, listener, followOperator(operator, c.OperatorFlags, logger), listener.credentials.Authenticator)
+	}, nil
+}
+
+// monitorListener is the port of a command that serves viewers or Prometheus with a role's certificate.
+type monitorListener struct {
+	net.Listener
+	baseURL     string
+	credentials *daemon.Credentials
+}
+
+func listenForMonitors(fleet *config.Fleet, role pki.Role, flagName, address string, logger *slog.Logger) (*monitorListener, error) {
+	credentials, err := daemon.LoadCredentials(fleet, role, "", logger)
+	if err != nil {
+		return nil, err
+	}
+	tcp, err := credentials.Listen(address)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", flagName, err)
 	}
@@ -56,15 +75,11 @@ func (c *statusPageCommand) listenForViewers(operator *config.Operator, flagName
 			logger.Debug("rejected a connection", "reason", reason, "peer", peer, "error", cause)
 		},
 	}
-	if operator.Fleet.Clients.TLS {
+	if fleet.Clients.TLS {
 		scheme, options.GetTLSConfig, options.Handshaker = "https", credentials.GetClientTLSConfig, transport.NewHandshaker()
 		options.HandshakeTimeout, options.MaxHandshakeCount = 5*time.Second, maxViewerConnectionCount/2
 	}
-	fmt.Printf("Status page: %s://%s/\n", scheme, tcp.Addr())
-	return func(ctx context.Context) error {
-		go credentials.Watch(ctx)
-		return statuspage.Serve(ctx, transport.NewListener(tcp, options), followOperator(operator, c.OperatorFlags, logger), credentials.Authenticator)
-	}, nil
+	return &monitorListener{transport.NewListener(tcp, options), fmt.Sprintf("%s://%s/", scheme, tcp.Addr()), credentials}, nil
 }
 
 // followOperator returns a function that supplies a status client with the current servers, token and

@@ -32,11 +32,12 @@ type verifyCommand struct {
 	Seed              *uint64               `group:"Overrides" help:"Seed of the load, and of --chaos; the default for that is 1."`
 	LoadScale         *float64              `group:"Overrides" help:"Factor on every rate in the scenario file."`
 	Capacity          *float64              `group:"Overrides" help:"Key reads per second that the fleet serves, instead of measuring that for a scenario's capacity_share."`
-	Clients           *loadgen.ClientCounts `group:"Overrides" placeholder:"KIND=N,..." help:"Each region's clients: native, standalone, cluster and failover."`
+	Clients           *loadgen.ClientCounts `group:"Overrides" placeholder:"KIND=N,..." help:"Each region's clients: native, standalone, cluster, failover and sidecar."`
 	FleetExecutable   string                `group:"Overrides" type:"existingfile" help:"Another build of lodestar for the fleet's processes."`
 	NodesPerRegion    *int                  `group:"Overrides" help:"As for up."`
 	GatewaysPerRegion *int                  `group:"Overrides" help:"As for up. With --chaos, the gateways get faults too."`
 	Shards            *int                  `group:"Overrides" help:"As for up. Each shard gets at least two nodes per region."`
+	OriginReplicas    *int                  `group:"Overrides" help:"As for up. With --chaos, the replicas are promoted and lose their disks too."`
 	Items             *uint64               `group:"Overrides" help:"As for up."`
 	Partitions        *int                  `group:"Overrides" help:"As for up."`
 	OriginBudget      *int                  `group:"Overrides" help:"As for up."`
@@ -63,6 +64,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	applyOverride(&loaded.Clients, c.Clients)
 	applyOverride(&loaded.Fleet.NodesPerRegion, c.NodesPerRegion)
 	applyOverride(&loaded.Fleet.GatewaysPerRegion, c.GatewaysPerRegion)
+	applyOverride(&loaded.Fleet.OriginReplicas, c.OriginReplicas)
 	applyOverride(&loaded.Fleet.Items, c.Items)
 	applyOverride(&loaded.Fleet.Partitions, c.Partitions)
 	applyOverride(&loaded.Fleet.OriginBudget, c.OriginBudget)
@@ -86,13 +88,14 @@ func (c *verifyCommand) loadScenario() (*scenario.Scenario, error) {
 	if c.NodesPerRegion != nil {
 		return nil, errors.New("--chaos does not take --nodes-per-region, because its faults name their nodes")
 	}
-	seed, gatewaysPerRegion, shardCount := uint64(1), 0, 1
+	seed, gatewaysPerRegion, shardCount, originReplicaCount := uint64(1), 0, 1, 1
+	applyOverride(&originReplicaCount, c.OriginReplicas)
 	applyOverride(&shardCount, c.Shards)
 	applyOverride(&gatewaysPerRegion, c.GatewaysPerRegion)
 	applyOverride(&seed, c.Seed)
-	generated, err := scenario.GenerateChaos(seed, c.Duration, c.Size, gatewaysPerRegion, shardCount)
+	generated, err := scenario.GenerateChaos(seed, c.Duration, c.Size, gatewaysPerRegion, shardCount, originReplicaCount)
 	if err == nil && c.Postgres != "" {
-		generated.Load.WriteRate *= scenario.PostgresChaosWriteFactor
+		generated.AdaptChaosToPostgres()
 	}
 	return generated, err
 }

@@ -22,11 +22,6 @@ import (
 
 // A generator touches its heap before the load, because page faults and collections delay its calls.
 const (
-	// sampleHeapBytes, per read, is twice the size of the sampled history.
-	sampleHeapBytes = 16
-	// garbageHeapBytes, per read and second, holds the garbage of about 4 s.
-	garbageHeapBytes  = 1 << 10
-	maxHeapFloorBytes = 2 << 30
 	// heapLeadTime is how long before the load the touching ends, at the latest.
 	heapLeadTime = 300 * time.Millisecond
 )
@@ -37,7 +32,8 @@ type verifyLoadCommand struct {
 	Start                int64                `required:"" placeholder:"UNIX_TIME" help:"When the load starts on every generator."`
 	Nodes                []nodeAddress        `required:"" placeholder:"NAME=REGION@HOST:PORT[/SHARD]" help:"Every cache node, with its RESP address and the index of its shard."`
 	Gateways             []nodeAddress        `placeholder:"NAME=REGION@HOST:PORT" help:"Every gateway, with its RESP address."`
-	Clients              loadgen.ClientCounts `placeholder:"KIND=N,..." help:"Each region's clients: native, standalone, cluster and failover. The default is one native client per generator."`
+	Sidecars             []nodeAddress        `placeholder:"NAME=REGION@HOST:PORT" help:"Every sidecar, with its machine and its RESP port on loopback. A generator uses those of its own machine."`
+	Clients              loadgen.ClientCounts `placeholder:"KIND=N,..." help:"Each region's clients: native, standalone, cluster, failover and sidecar. The default is one native client per generator."`
 	Generators           []nodeAddress        `required:"" placeholder:"NAME=REGION@HOST:PORT" help:"Every generator, with the address at which it serves its sampled operations to the others."`
 	PreloadedItems       uint64               `required:"" help:"Number of items, from item 0, that the nodes hold."`
 	LoadScale            float64              `default:"1" help:"Factor on every rate in the plan."`
@@ -72,18 +68,22 @@ func (c *verifyLoadCommand) Run(ctx context.Context) error {
 	}
 	defer listener.Close()
 	readRate := plan.Load.ReadRate * c.LoadScale / float64(len(c.Generators))
-	floorBytes := min(readRate*(garbageHeapBytes+sampleHeapBytes*plan.GetDuration().Seconds()), maxHeapFloorBytes)
-	go heaplimit.KeepFloor(ctx, int64(floorBytes), time.Unix(c.Start, 0).Add(-heapLeadTime))
+	go heaplimit.KeepFloor(ctx, scenario.ComputeHeapFloor(readRate, plan.GetDuration()), time.Unix(c.Start, 0).Add(-heapLeadTime))
 	fleet := operator.Fleet
 	nodes, nodeError := convertNodes(c.Nodes, fleet.GetShardCount())
 	gateways, gatewayError := convertNodes(c.Gateways, 1)
+	sidecars, sidecarError := convertNodes(c.Sidecars, 1)
 	generators, generatorError := convertNodes(c.Generators, 1)
-	if err := errors.Join(nodeError, gatewayError, generatorError); err != nil {
+	if err := errors.Join(nodeError, gatewayError, sidecarError, generatorError); err != nil {
 		return err
 	}
 	for _, gateway := range gateways {
 		gateway.IsGateway = true
 		nodes = append(nodes, gateway)
+	}
+	for _, sidecar := range sidecars {
+		sidecar.IsSidecar = true
+		nodes = append(nodes, sidecar)
 	}
 	result, err := scenario.RunPart(ctx, scenario.PartOptions{
 		PlanRun: scenario.PlanRun{
@@ -91,7 +91,7 @@ func (c *verifyLoadCommand) Run(ctx context.Context) error {
 			Dataset: simulated.NewBase(fleet.Origin.Simulated.BaseData), PreloadedItems: c.PreloadedItems,
 			StaleFamilies: slices.Sorted(maps.Keys(fleet.GetMaxStaleByFamily())), LoadScale: c.LoadScale, Seed: c.Seed,
 		},
-		Plan: plan, Index: index, Listener: listener, OriginHTTPAddrs: scenario.ListOriginAddrs(fleet),
+		Plan: plan, Index: index, Listener: listener, AuditSources: scenario.ListAuditSources(fleet),
 		TLS: operator.TLS, Token: operator.Token, HTTPClient: operator.HTTPClient, Progress: os.Stdout,
 	})
 	if result == nil {

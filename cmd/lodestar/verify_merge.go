@@ -10,30 +10,31 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"example.com/lodestar/internal/admin/statuspage/plot"
+	"example.com/lodestar/internal/verify/hostsample"
 	"example.com/lodestar/internal/verify/scenario"
 )
 
 type verifyMergeCommand struct {
-	Files []string   `arg:"" type:"existingfile" help:"The result of each generator, and HOST.cpu for the host of each cache node."`
-	JSON  bool       `name:"json" help:"Print the report as JSON."`
-	Plot  reportPath `placeholder:"FILE" help:"Also write the plots alone, as SVG."`
+	Files   []string   `arg:"" type:"existingfile" help:"The result of each generator, and HOST.samples.log of each host."`
+	JSON    bool       `name:"json" help:"Print the report as JSON."`
+	Plot    reportPath `placeholder:"FILE" help:"Also write the plots alone, as SVG."`
+	Restart reportPath `placeholder:"FILE" help:"Also write where the time of the nodes' restart went, as Markdown."`
 
 	reportFlags `embed:""`
 }
 
 func (c *verifyMergeCommand) Run() error {
 	var parts []*scenario.PartResult
-	samplesByHost := map[string][]scenario.CPUSample{}
+	samplesByHost := map[string][]hostsample.Sample{}
 	for _, path := range c.Files {
 		content, err := os.ReadFile(path)
 		if err != nil {
 			return err
 		}
-		if host, hasSamples := strings.CutSuffix(filepath.Base(path), ".cpu"); hasSamples {
-			samplesByHost[host], err = parseCPUSamples(string(content))
+		if host, hasSamples := strings.CutSuffix(filepath.Base(path), ".samples.log"); hasSamples {
+			samplesByHost[host], err = hostsample.ReadSamples(bytes.NewReader(content))
 		} else {
 			parts = append(parts, new(scenario.PartResult))
 			err = decodePartResult(content, parts[len(parts)-1])
@@ -46,7 +47,7 @@ func (c *verifyMergeCommand) Run() error {
 	for _, part := range parts {
 		for _, node := range part.Nodes {
 			host, _, _ := net.SplitHostPort(node.Addr)
-			samplesByNode[node.Name] = samplesByHost[host]
+			samplesByNode[node.Name] = convertCPUSamples(samplesByHost[host])
 		}
 	}
 	report, err := scenario.MergeParts(parts, samplesByNode)
@@ -56,7 +57,22 @@ func (c *verifyMergeCommand) Run() error {
 	if c.Plot != "" {
 		err = os.WriteFile(string(c.Plot), []byte(plot.RenderSVG(report.Timeline)), 0o666)
 	}
+	if c.Restart != "" {
+		err = errors.Join(err, c.writeRestartTables(parts[0], samplesByHost))
+	}
 	return errors.Join(err, printReport(report, c.JSON), c.writeReportFile(report))
+}
+
+func (c *verifyMergeCommand) writeRestartTables(part *scenario.PartResult, samplesByHost map[string][]hostsample.Sample) error {
+	end, err := part.GetEnd()
+	if err != nil {
+		return err
+	}
+	restart := hostsample.FindRestart(samplesByHost, part.Start, end)
+	if restart == nil {
+		return fmt.Errorf("--restart is set, but the samples of %d hosts show no restart of a cache node", len(samplesByHost))
+	}
+	return os.WriteFile(string(c.Restart), []byte(restart.FormatTables()), 0o666)
 }
 
 func decodePartResult(content []byte, result *scenario.PartResult) error {
@@ -67,14 +83,9 @@ func decodePartResult(content []byte, result *scenario.PartResult) error {
 	return json.NewDecoder(decompressor).Decode(result)
 }
 
-// parseCPUSamples parses lines of a Unix time and the busy milliseconds per core so far.
-func parseCPUSamples(text string) (samples []scenario.CPUSample, err error) {
-	for line := range strings.Lines(text) {
-		var unixSeconds, busyMilliseconds float64
-		if _, err := fmt.Sscan(line, &unixSeconds, &busyMilliseconds); err != nil {
-			return nil, fmt.Errorf("line %d is %q, expected a Unix time and busy milliseconds", len(samples)+1, line)
-		}
-		samples = append(samples, scenario.CPUSample{At: time.UnixMilli(int64(unixSeconds * 1000)), BusySeconds: busyMilliseconds / 1000})
+func convertCPUSamples(samples []hostsample.Sample) (converted []scenario.CPUSample) {
+	for _, sample := range samples {
+		converted = append(converted, scenario.CPUSample{At: sample.At, BusySeconds: sample.UserSeconds + sample.KernelSeconds})
 	}
-	return samples, nil
+	return converted
 }

@@ -20,6 +20,19 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The origin has rejected reads that exceeded its budget."
+      - alert: LodestarAuditMismatch
+        expr: sum by (family, region) (increase(lodestar_audit_comparisons_total{cache="lodestar", result="mismatch"}[1h])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.region }} returned a value of {{ $labels.family }} as fresh that the database had replaced."
+      - alert: LodestarAuditStalled
+        expr: |
+          sum by (region) (increase(lodestar_audit_comparisons_total{cache="lodestar", result=~"match|mismatch"}[5m])) == 0
+          or up{job="lodestar-audit"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The audit is down, or can compare no reply of a region, so it would miss a wrong value."
       - alert: LodestarReadsNotFresh
         expr: region:lodestar_reads_not_fresh:rate1m / region:lodestar_reads:rate1m > 0.001
         for: 1m
@@ -59,11 +72,26 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the cache nodes in {{ $labels.region }} are down or not ready."
       - alert: LodestarOriginDown
-        expr: up{job="lodestar", role="origin"} unless lodestar_ready == 1
+        expr: |
+          count by (shard) (up{job="lodestar", role="origin"})
+          unless count by (shard) (lodestar_ready{role="origin"} == 1 unless lodestar_origin_active == 0)
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "The origin is down or not ready, so writes and misses are refused."
+          summary: "No origin replica is active and ready, so writes and misses are refused."
+      - alert: LodestarOriginHasNoStandby
+        expr: |
+          count by (shard) (up{job="lodestar", role="origin"}) > 1
+          unless count by (shard) (lodestar_ready == 1 and lodestar_origin_active == 0)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No origin replica is ready to take over from the active one."
+      - alert: LodestarOriginKeepsMoving
+        expr: sum by (shard) (changes(lodestar_origin_active[30m])) >= 10
+        labels: {severity: warning}
+        annotations:
+          summary: "Origin replicas have changed roles {{ $value }} times in 30 minutes."
       - alert: LodestarLogHasNoLeader
         expr: count by (shard) (up{job="lodestar", role="log"}) unless count by (shard) (lodestar_log_is_leader == 1)
         for: 30s

@@ -127,8 +127,45 @@ tests:
       - alertname: LodestarOriginDown
         eval_time: 2m
         exp_alerts:
-          - exp_labels: {severity: critical, job: lodestar, role: origin}
-            exp_annotations: {summary: "The origin is down or not ready, so writes and misses are refused."}
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No origin replica is active and ready, so writes and misses are refused."}
+      - {alertname: LodestarOriginHasNoStandby, eval_time: 6m}
+
+  - name: a failover is no outage, but a ready standby alone is
+    interval: 1m
+    input_series:
+      - {series: 'up{job="lodestar", role="origin", instance="a"}', values: 1x2 0x20}
+      - {series: 'lodestar_ready{job="lodestar", role="origin", instance="a"}', values: 1x2 stale}
+      - {series: 'lodestar_origin_active{job="lodestar", role="origin", instance="a"}', values: 1x2 stale}
+      - {series: 'up{job="lodestar", role="origin", instance="b"}', values: 1x23}
+      - {series: 'lodestar_ready{job="lodestar", role="origin", instance="b"}', values: 1x23}
+      - {series: 'lodestar_origin_active{job="lodestar", role="origin", instance="b"}', values: 0x2 1x9 0x10}
+    alert_rule_test:
+      - {alertname: LodestarOriginDown, eval_time: 10m}
+      - {alertname: LodestarOriginHasNoStandby, eval_time: 7m}
+      - alertname: LodestarOriginHasNoStandby
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "No origin replica is ready to take over from the active one."}
+      - alertname: LodestarOriginDown
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No origin replica is active and ready, so writes and misses are refused."}
+
+  - name: five moves of the origin alert
+    interval: 1m
+    input_series:
+      - {series: 'lodestar_origin_active{instance="a"}', values: 1 0 1 0 1 0x10}
+      - {series: 'lodestar_origin_active{instance="b"}', values: 0 1 0 1 0 1x10}
+    alert_rule_test:
+      - {alertname: LodestarOriginKeepsMoving, eval_time: 4m}
+      - alertname: LodestarOriginKeepsMoving
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Origin replicas have changed roles 10 times in 30 minutes."}
 
   - name: an election does not alert
     interval: 10s
@@ -377,3 +414,30 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, region: us}
             exp_annotations: {summary: "No gateway in us has spare capacity."}
+
+  - name: audit
+    interval: 10s
+    input_series:
+      - {series: 'lodestar_audit_comparisons_total{family="price", cache="lodestar", region="us", result="match"}', values: 0+10x90}
+      - {series: 'lodestar_audit_comparisons_total{family="price", cache="lodestar", region="us", result="mismatch"}', values: 0x11 1x78}
+      - {series: 'lodestar_audit_comparisons_total{family="price", cache="lodestar", region="eu", result="match"}', values: 0x90}
+      - {series: 'lodestar_audit_comparisons_total{family="price", cache="lodestar", region="eu", result="refused"}', values: 0+10x90}
+      - {series: 'lodestar_audit_comparisons_total{family="price", cache="redis", result="mismatch"}', values: 0+1x90}
+      - {series: 'up{job="lodestar-audit", instance="a"}', values: 1x30 0x60}
+    alert_rule_test:
+      - alertname: LodestarAuditMismatch
+        eval_time: 1m
+      - alertname: LodestarAuditMismatch
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, family: price, region: us}
+            exp_annotations: {summary: "us returned a value of price as fresh that the database had replaced."}
+      - alertname: LodestarAuditStalled
+        eval_time: 4m
+      - alertname: LodestarAuditStalled
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning, region: eu}
+            exp_annotations: {summary: "The audit is down, or can compare no reply of a region, so it would miss a wrong value."}
+          - exp_labels: {severity: warning, job: lodestar-audit, instance: a}
+            exp_annotations: {summary: "The audit is down, or can compare no reply of a region, so it would miss a wrong value."}

@@ -60,13 +60,20 @@ visit_processes() {
 	while read -ra fields; do "$1" "${fields[@]}"; done
 }
 
+# get_loopback_host HOST prints the address on which a sidecar of HOST listens.
+get_loopback_host() { if [[ $1 == 127.* ]]; then echo "$1"; else echo 127.0.0.1; fi; }
+
 start_process() {
 	local flags=(--config "$config" --data-dir "$data_directory/$1")
 	case $2 in
-	origin) flags+=(--shard "$6") ;;
 	cache) flags+=(--name "$1" --shard "$6" --region "$3" --host "$4" --resp-port "$5" --http-port $(($5 + 1)) --rpc-port $(($5 + 2))) ;;
 	gateway) flags=(--config "$config" --name "$1" --region "$3" --host "$4" --resp-port "$5" --http-port $(($5 + 1)) --rpc-port $(($5 + 2))) ;;
-	log | admission) flags+=(--name "$1") ;;
+	sidecar)
+		flags=(--name "$1" --region "$3" --resp-address "$(get_loopback_host "$4"):$5" --http-address "$(get_loopback_host "$4"):$(($5 + 1))"
+			--addrs "$(awk -v region="$3" '$3 == region && $2 ~ /gateway|cache/ && count[$2]++ < 3 { print $4 ":" $5 }' "$fleet_directory/processes" | paste -sd,)"
+			--ca-file "$fleet_directory/secrets/operator/ca.pem" --password-file "$fleet_directory/secrets/operator/token" --trust-local-users)
+		;;
+	origin | log | admission) flags+=(--name "$1") ;;
 	esac
 	start_in_background "$1" "$lodestar" "$2" "${flags[@]}"
 }
@@ -98,6 +105,7 @@ install_process() {
 	wipe_process "$@"
 	case $2 in
 	origin | log)
+		if [[ $2 == origin && $1 =~ -[0-9]+$ ]]; then return; fi # A standby starts empty.
 		cp -r "$fleet_directory/data/$1" "$data_directory/$1"
 		sync -f "$data_directory/$1" # A power loss would otherwise empty the copied files.
 		;;
@@ -112,6 +120,10 @@ install_process() {
 
 fetch_path() {
 	local port=$5
+	if [[ $2 == sidecar ]]; then
+		curl --silent --show-error --fail-with-body --max-time 60 "http://$(get_loopback_host "$4"):$((port + 1))$url_path"
+		return
+	fi
 	if [[ $2 == cache || $2 == gateway ]]; then port=$((port + 1)); fi
 	curl --silent --show-error --fail-with-body --max-time 60 --cacert "$fleet_directory/secrets/operator/ca.pem" --connect-to "::$4:$port" \
 		--header @<(printf 'Authorization: Bearer %s\n' "$(<"$fleet_directory/secrets/operator/token")") "https://localhost$url_path"
@@ -129,14 +141,8 @@ wait_for_readiness() {
 	done
 }
 
-# sample_cpu prints, each second, the time and the milliseconds per core that this machine has been busy.
-sample_cpu() {
-	local user nice system interrupt soft_interrupt tick_divisor=$(($(getconf CLK_TCK) * $(getconf _NPROCESSORS_ONLN)))
-	while read -r _ user nice system _ _ interrupt soft_interrupt _ </proc/stat; do
-		echo "$EPOCHREALTIME $(((user + nice + system + interrupt + soft_interrupt) * 1000 / tick_divisor))"
-		sleep 1
-	done >>"$output_directory/$host.cpu"
-}
+# list_sample_targets prints this host's processes as lodestar verify-sample takes them.
+list_sample_targets() { list_servers | awk '$2 != "sidecar" { print $1 "," $2 "," $3 "," $4 ":" $5 + ($2 ~ /cache|gateway/) }'; }
 
 # list_plan_events prints SECONDS ACTION SELECTOR for the plan's end, and for each entry of its [faults] that a host performs.
 list_plan_events() {
@@ -162,7 +168,7 @@ start_load() {
 	"$lodestar" verify-load --config "$config" --plan "$plan" --start "$start_time" --name "$1" --output "$name.json.gz" \
 		--nodes "$(format_addresses cache)" --generators "$(format_addresses load)" --preloaded-items "$preloaded_items" \
 		--load-scale "$(select_processes "\$2 == \"cache\" { count++ } END { print count * $load_factor / $reference_node_count }")" \
-		--gateways "$(format_addresses gateway)" --clients "$clients" \
+		--gateways "$(format_addresses gateway)" --sidecars "$(format_addresses sidecar)" --clients "$clients" \
 		--certificate "$fleet_directory/secrets/cache/server.pem" >"$name.log" </dev/null &
 	load_pids+=($!)
 }
@@ -173,7 +179,8 @@ install)
 	;;
 start)
 	config=$fleet_directory/${2:-lodestar.toml}
-	start_in_background "$host-cpu" "$fleet_directory/host.sh" "$host" "$data_directory" "$output_directory" sample-cpu
+	mapfile -t sample_targets < <(list_sample_targets)
+	start_in_background "$host.samples" "$lodestar" verify-sample --config "$config" "${sample_targets[@]}"
 	sleep_until "${1:-0}"
 	visit_processes start_process < <(list_servers)
 	;;
@@ -202,10 +209,7 @@ fetch)
 	;;
 stop)
 	visit_processes kill_process < <(list_servers)
-	kill_process "$host-cpu"
-	;;
-sample-cpu)
-	sample_cpu
+	kill_process "$host.samples"
 	;;
 *)
 	echo "step is $step, expected install, start, wait, run, inject, fetch or stop" >&2

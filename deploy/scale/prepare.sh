@@ -19,19 +19,19 @@ shard_count=$(read_inventory | awk 'split($1, parts, "/") == 2 && parts[2] + 0 >
 read_inventory | awk -v shard_count="$shard_count" '
 	BEGIN {
 		first_ports["origin"] = 7000; first_ports["log"] = 7130; first_ports["admission"] = 7330
-		first_ports["load"] = 7500; first_ports["gateway"] = 7800; first_ports["cache"] = 8000
+		first_ports["load"] = 7500; first_ports["sidecar"] = 7650; first_ports["gateway"] = 7800; first_ports["cache"] = 8000
 	}
 	NF == 0 { next }
-	NF < 3 || NF > 4 || $1 !~ /^((origin|log|admission|cache)(\/[0-9]+)?|gateway|load)$/ || NF == 4 && ($1 !~ /^(cache|gateway|load)/ || $4 !~ /^[1-9][0-9]*$/) {
-		printf "inventory line %d is \"%s\", expected ROLE[/SHARD] REGION HOST, and optionally a count for cache, gateway or load\n", NR, $0 >"/dev/stderr"
+	NF < 3 || NF > 4 || $1 !~ /^((origin|log|admission|cache)(\/[0-9]+)?|gateway|sidecar|load)$/ || NF == 4 && ($1 !~ /^(cache|gateway|sidecar|load)/ || $4 !~ /^[1-9][0-9]*$/) {
+		printf "inventory line %d is \"%s\", expected ROLE[/SHARD] REGION HOST, and optionally a count for cache, gateway, sidecar or load\n", NR, $0 >"/dev/stderr"
 		exit 1
 	}
 	{
 		split($1, parts, "/")
 		role = parts[1]; shard = parts[2] + 0
-		prefix = role ~ /cache|gateway/ ? role "-" $2 : role == "load" || shard_count == 1 ? role : role "-s" shard
+		prefix = role ~ /cache|gateway|sidecar/ ? role "-" $2 : role == "load" || shard_count == 1 ? role : role "-s" shard
 		for (copy = 0; copy < (NF == 4 ? $4 : 1); copy++)
-			print prefix (role == "origin" ? "" : "-" counts[prefix]++), role, $2, $3, first_ports[role] + 3 * ports[role $3]++, shard
+			print prefix (counts[prefix]++ || role != "origin" ? "-" counts[prefix] - 1 : ""), role, $2, $3, first_ports[role] + 3 * ports[role $3]++, shard
 	}' >"$fleet_directory/processes"
 
 # format_servers ROLE SHARD
@@ -71,7 +71,7 @@ write_config() {
 		cat <<-END
 
 			[[shards]]
-			origin = $(format_servers origin "$shard")
+			origin_replicas = [$(format_servers origin "$shard")]
 			log_replicas = [$(format_servers log "$shard")]
 			admission_servers = [$(format_servers admission "$shard")]
 		END

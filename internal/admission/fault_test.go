@@ -38,6 +38,8 @@ func TestPermitIsReusableOneWindowAfterResponse(t *testing.T) {
 }
 
 func TestBudgetIsBackInUseWithinThreeSeconds(t *testing.T) {
+	testsize.SkipIfShort(t)
+	t.Parallel()
 	pauseOrigin := func(duration time.Duration) func(*testFleet) {
 		return func(f *testFleet) {
 			f.origin.Pause()
@@ -112,6 +114,7 @@ func (f *testFleet) applyRandomFault(blockedUntil map[[2]rpc.Address]time.Durati
 }
 
 func TestRandomFaults(t *testing.T) {
+	t.Parallel()
 	for seed := range testsize.ChooseCount(25, 2) {
 		runWithEachOrigin(t, fmt.Sprint("seed=", seed), func(t *testing.T, kind originKind) {
 			f := newTestFleet(t, kind, seed, 100)

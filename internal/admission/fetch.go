@@ -152,7 +152,7 @@ func (s *Server) canStartInTime(flow *queueNode, aheadCount int, startBy clock.I
 	}
 	capacity := s.permits.estimateCapacity(startBy, maxSpan)
 	// The second test covers flows that drain early and leave their fraction to this one.
-	return float64(aheadCount) < capacity*flow.getFraction() || float64(class.leaseCount) < capacity*class.getFraction()
+	return flow.estimateCost(aheadCount) < capacity*flow.getFraction() || class.estimateCost(class.leaseCount) < capacity*class.getFraction()
 }
 
 // promoteLease raises a lease's level for a new waiter, and moves it to that

@@ -35,6 +35,8 @@ type fillLease struct {
 	share     *share // nil unless in flight
 	sentAt    clock.Instant
 	readCount int
+	// estimatedRowCount is how many permits the last read took beyond its own.
+	estimatedRowCount int
 }
 
 // waiter is a Fetch that has not been answered.

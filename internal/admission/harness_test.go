@@ -74,6 +74,9 @@ func (o *mockOrigin) readKey(conn rpc.Conn, read *wire.OriginRead) {
 		ID: read.ID, Kind: keyspace.KindValue, Version: keyspace.Version(len(f.readKeys)), Value: f.getValue(key),
 		Evidence: wire.Evidence{LogID: testLogID, AsOf: f.head},
 	}
+	if f.countListRows != nil {
+		reply.RowCount = uint32(f.countListRows(key))
+	}
 	if f.originRefusal != "" {
 		reply = &wire.OriginReadReply{ID: read.ID, Reason: f.originRefusal}
 	}
@@ -214,6 +217,9 @@ func (c *testClient) offerUniqueKeys(rate float64, duration time.Duration, famil
 }
 
 type testFleet struct {
+	// countListRows is optional, and gives the RowCount of the mock origin's reply.
+	countListRows func(key string) int
+
 	tb    testing.TB
 	world *rpctest.World
 	// budget is the configured one, and budgetInForce follows changes at run time.
@@ -279,7 +285,7 @@ func (f *testFleet) startOrigin() {
 func (f *testFleet) startServer(index int) {
 	process := f.world.Start(getServerAddress(index))
 	server, err := NewServer(process, Options{
-		Origin: originAddress, ServerIndex: index, ServerCount: testServerCount, FamilyWeights: map[string]int{"price": 4, "stock": 4},
+		Origins: []rpc.Address{originAddress}, ServerIndex: index, Servers: make([]rpc.Address, testServerCount), FamilyWeights: map[string]int{"price": 4, "stock": 4},
 	})
 	if err != nil {
 		f.tb.Fatal(err)

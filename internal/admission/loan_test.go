@@ -39,6 +39,7 @@ func (f *testFleet) startScan(rowsPerSecond int, duration time.Duration) {
 
 func TestScanUsesTheBudgetThatMissesLeaveOrATwentieth(t *testing.T) {
 	testsize.SkipIfShort(t)
+	t.Parallel()
 	const budget, duration = 2000, 10 * time.Second
 	for _, test := range []struct{ missShare, minScanShare, maxScanShare float64 }{{0, 0.9, 1}, {0.5, 0.4, 0.5}, {0.9, 0.03, 0.1}, {2, 0.04, 0.05}} {
 		t.Run(fmt.Sprint("misses=", test.missShare), func(t *testing.T) {
@@ -106,6 +107,8 @@ func TestExplicitRateIsALimitWithinTheBudget(t *testing.T) {
 
 // The fleet checks every sliding second at each read.
 func TestScanKeepsTheBudgetThroughFaultsAndReturnsItsPermits(t *testing.T) {
+	testsize.SkipIfShort(t)
+	t.Parallel()
 	faults := map[string]func(*testFleet){
 		"only misses":    func(*testFleet) {},
 		"server restart": func(f *testFleet) { f.startServer(0) },

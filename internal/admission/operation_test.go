@@ -150,6 +150,27 @@ func TestMissesWaitForRestartingOrigin(t *testing.T) {
 	f.checkIdle()
 }
 
+// The next run may be a copy that has taken the address of a paused origin, which could still execute the read.
+func TestUnansweredReadKeepsItsPermitForTheSingleOriginsLease(t *testing.T) {
+	f := startProductionFleet(t, 1, 1200)
+	f.setLatency(time.Minute)
+	f.startClient("r0").fetchKey("a")
+	f.world.Run(10 * time.Millisecond)
+	f.stopOrigin()
+	f.setLatency(time.Millisecond)
+	f.startOrigin()
+	f.world.Run(wire.MaxUnconfirmedAge + 900*time.Millisecond)
+	freeCount := 0
+	for _, server := range f.servers {
+		freeCount += server.permits.freeCount
+	}
+	if freeCount != f.budget-1 {
+		t.Fatalf("freeCount = %d within a second of the lease's end, expected %d", freeCount, f.budget-1)
+	}
+	f.world.Run(2 * time.Second)
+	f.checkIdle()
+}
+
 func TestStoppedOriginIsRefusedAtOnceAfterSuspension(t *testing.T) {
 	f := startProductionFleet(t, 1, 1200)
 	client := f.startClient("r0")
@@ -211,6 +232,7 @@ func TestDrainingAndJoiningServersDecline(t *testing.T) {
 }
 
 func TestBudgetChangesAndRestartsUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	for seed := range testsize.ChooseCount(20, 2) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

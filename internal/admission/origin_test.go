@@ -82,9 +82,11 @@ func (*readOnlyBackend) Commit([]origin.Write) ([]origin.Batch, error) {
 
 func (*readOnlyBackend) CommitNoOp() ([]origin.Batch, error) { return nil, nil }
 
-func (*readOnlyBackend) LoadEpoch() (wire.OriginEpoch, bool, error) { return 0, false, nil }
+func (*readOnlyBackend) LoadEpoch() (wire.OriginEpoch, origin.StoredHolder, error) {
+	return 0, origin.StoredHolder{}, nil
+}
 
-func (*readOnlyBackend) SaveEpoch(wire.OriginEpoch, bool) error { return errors.ErrUnsupported }
+func (*readOnlyBackend) SaveEpoch(origin.StoredHolder) error { return errors.ErrUnsupported }
 
 func (*readOnlyBackend) EnableWrites() error { return nil }
 

@@ -58,6 +58,7 @@ func getP99Milliseconds(samples []time.Duration) float64 {
 
 func TestOverloadUsesTheBudget(t *testing.T) {
 	testsize.SkipIfShort(t)
+	t.Parallel()
 	for _, test := range []struct {
 		budget             int
 		load, slowFraction float64
@@ -97,6 +98,8 @@ func TestOverloadUsesTheBudget(t *testing.T) {
 // The miss limit of the nodes offers about twice the budget. Few leases are then
 // displaced, although those of higher demand take nearly every permit.
 func TestOvertakenLeaseIsRefusedEarly(t *testing.T) {
+	testsize.SkipIfShort(t)
+	t.Parallel()
 	const budget, duration = 1200, 20 * time.Second
 	f := startTestFleet(t, budget)
 	client := f.startClient("r0")
@@ -135,6 +138,8 @@ func TestRegionsAreEqualAndFamiliesWeighted(t *testing.T) {
 }
 
 func TestLowPriorityUsesSparePermitsOnly(t *testing.T) {
+	testsize.SkipIfShort(t)
+	t.Parallel()
 	for _, test := range []struct{ normalLoad, leastFraction, mostFraction, maxMilliseconds float64 }{
 		{0.05, 0.93, 0.97, 2}, {0.5, 0.45, 0.52, 15}, {0.9, 0.04, 0.11, 150}, {3, 0.04, 0.055, 1000},
 	} {
@@ -231,6 +236,8 @@ func runColdStart(tb testing.TB, budget, itemCount int, rate float64, duration t
 }
 
 func TestHottestKeysAreReadFirst(t *testing.T) {
+	testsize.SkipIfShort(t)
+	t.Parallel()
 	hitRatio, optimum := runColdStart(t, 200, 100_000, 30_000, 5*time.Second)
 	checkRange(t, "hit ratio relative to the optimum", hitRatio/optimum, 0.93, 1)
 }

@@ -47,6 +47,7 @@ type permitPool struct {
 	cooldowns []cooldown // ordered by usableAt
 	// The counts are permits: held, past their first window, and free.
 	heldCount, activeCount, freeCount int
+	permitDeficit
 	// shareCursor is where the search for a free permit starts.
 	shareCursor int
 	tokens      float64
@@ -150,6 +151,7 @@ func (p *permitPool) advanceTime(now clock.Instant) {
 		}
 	}
 	p.tokens = min(p.tokens, max(minBurst, burstFraction*float64(p.activeCount)))
+	p.reduceDeficit()
 }
 
 // getReadyCount returns the number of permits that may be taken at once.

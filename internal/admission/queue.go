@@ -43,6 +43,8 @@ type queueNode struct {
 	queuedWeight int
 	// pass is this node's virtual time; childPass is that of its last served child.
 	pass, childPass uint64
+	// meanFurtherRows is what the recent reads at or below this node have cost beyond one permit each.
+	meanFurtherRows float64
 
 	// levels holds a flow's leases by demand level; levelMask marks the non-empty ones.
 	levels    *[levelCount]list.List

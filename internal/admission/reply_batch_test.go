@@ -28,6 +28,7 @@ func startLargeFleet(t *testing.T, budget int) (*testFleet, []*testClient) {
 
 func TestLargeFleetInOverloadGetsFewPackets(t *testing.T) {
 	testsize.SkipIfShort(t)
+	t.Parallel()
 	const budget, seconds, fetchInterval, fetchesPerBatch = 40_000, 3, 100 * time.Millisecond, 30
 	f, clients := startLargeFleet(t, budget)
 	// The messages that arrive on one route at one instant were one write.

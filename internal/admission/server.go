@@ -20,6 +20,7 @@ import (
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/originlink"
 	"example.com/lodestar/internal/network/rpc"
 )
 
@@ -32,14 +33,18 @@ const (
 
 // Options configures a Server.
 type Options struct {
-	Origin rpc.Address
-	// Shard holds the keys that Origin serves.
+	// Origins lists the origin's replicas.
+	Origins []rpc.Address
+	// Shard holds the keys that they serve.
 	Shard keyspace.Shard
-	// ServerIndex is this server's index among the shard's ServerCount servers.
-	ServerIndex, ServerCount int
+	// Servers lists the shard's admission servers, of which this one has ServerIndex.
+	Servers     []rpc.Address
+	ServerIndex int
 	// FamilyWeights divides the permits under overload. The families that it
 	// omits share a weight of 1.
 	FamilyWeights map[string]int
+	// MaxListRows is the first estimate of a read's cost in each list family. That of any other is learned from its first reply.
+	MaxListRows map[string]int
 	// Logger and Registerer are optional.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -47,8 +52,11 @@ type Options struct {
 
 // Validate returns an error that names the first invalid option.
 func (o *Options) Validate() error {
-	if o.ServerIndex < 0 || o.ServerIndex >= o.ServerCount {
-		return fmt.Errorf("server index is %d, expected at least 0 and below the server count %d", o.ServerIndex, o.ServerCount)
+	if len(o.Origins) == 0 {
+		return errors.New("no origin is listed, expected at least 1")
+	}
+	if o.ServerIndex < 0 || o.ServerIndex >= len(o.Servers) {
+		return fmt.Errorf("server index is %d, expected at least 0 and below the server count %d", o.ServerIndex, len(o.Servers))
 	}
 	for _, family := range slices.Sorted(maps.Keys(o.FamilyWeights)) {
 		if weight := o.FamilyWeights[family]; weight < 1 || weight > config.MaxFamilyWeight {
@@ -65,11 +73,12 @@ type Server struct {
 	options Options
 	metrics metrics
 
-	origin        *rpc.Link
+	origin        *originlink.Link
 	session       session
 	suspension    suspension
 	permits       permitPool
 	reads         map[uint64]*fillLease // the leases in flight, by OriginRead.ID
+	rowEstimates  map[string]float64    // the further rows of a read, by list family
 	lastReadID    uint64
 	lastReadAt    clock.Instant
 	originLatency time.Duration
@@ -101,7 +110,7 @@ func NewServer(env rpc.Env, options Options) (*Server, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Server{
-		env: env, options: options, metrics: newMetrics(options.Registerer),
+		env: env, options: options, metrics: newMetrics(options.Registerer), rowEstimates: newRowEstimates(options.MaxListRows),
 		reads:      map[uint64]*fillLease{},
 		leases:     leaseTable{byKey: map[string]*fillLease{}},
 		queue:      newQueue(options.FamilyWeights),
@@ -112,21 +121,24 @@ func NewServer(env rpc.Env, options Options) (*Server, error) {
 		batcher:    replyBatcher{outboxes: map[rpc.Conn]*outbox{}, immediateWrites: flow.NewTokenBucket(immediateWriteInterval, immediateWriteBurst)},
 		suspension: suspension{endedAt: clock.Never},
 	}
-	s.origin = rpc.NewLink(env, options.Origin, rpc.LinkCallbacks{
-		OnConnect: s.sendShareQuery, OnMessage: s.handleOriginMessage, OnDisconnect: s.handleOriginDisconnect,
+	s.origin = originlink.New(env, options.Origins, rpc.LinkCallbacks{
+		OnConnect: s.startSession, OnMessage: s.handleOriginMessage, OnDisconnect: s.handleOriginDisconnect,
 	})
+	s.origin.IsIdle = func() bool { return s.isSuspended() && len(s.reads) == 0 }
 	rpc.Repeat(env, tickInterval, s.handleTick)
 	return s, nil
 }
 
-// CheckReady returns nil if the server has usable permits, and otherwise the cause.
+// CheckReady returns nil if the server has usable permits or is a standby, and otherwise the cause.
 func (s *Server) CheckReady() error {
 	s.permits.advanceTime(s.env.Now())
 	switch {
 	case !s.isOriginAvailable():
-		return fmt.Errorf("origin %v is unavailable", s.options.Origin)
+		return fmt.Errorf("origin %v is unavailable", s.origin.GetAddress())
 	case s.isSuspended():
-		return fmt.Errorf("origin %v is restarting", s.options.Origin)
+		return fmt.Errorf("origin %v is restarting", s.origin.GetAddress())
+	case s.isStandby():
+		return nil
 	case s.permits.heldCount == 0:
 		return errors.New("origin has granted this server no share")
 	case s.permits.activeCount == 0:

@@ -8,6 +8,7 @@ import (
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 // localRoundTrip bounds an exchange with a server of the same region that
@@ -190,8 +191,8 @@ func TestInvalidFetchIsRefused(t *testing.T) {
 
 func TestInvalidOptionsAreRejected(t *testing.T) {
 	for expected, options := range map[string]Options{
-		"server index is 2":          {ServerIndex: 2, ServerCount: 2},
-		`weight of family "a" is 0,`: {ServerCount: 1, FamilyWeights: map[string]int{"a": 0}},
+		"server index is 2":          {Origins: make([]rpc.Address, 1), ServerIndex: 2, Servers: make([]rpc.Address, 2)},
+		`weight of family "a" is 0,`: {Origins: make([]rpc.Address, 1), Servers: make([]rpc.Address, 1), FamilyWeights: map[string]int{"a": 0}},
 	} {
 		if _, err := NewServer(nil, options); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected it to contain %q", err, expected)

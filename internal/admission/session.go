@@ -26,6 +26,8 @@ const (
 type session struct {
 	// epoch is that of the last ShareState, or 0 before the first.
 	epoch uint64
+	// serverIndex, serverCount and regionRank are those of wire.ShareQuery.
+	serverIndex, serverCount, regionRank int
 	// logID is the origin's log, or 0 before the first result.
 	logID            keyspace.LogID
 	stalledTickCount int
@@ -42,6 +44,20 @@ func (s *Server) isOriginAvailable() bool {
 	return s.isSuspended() || s.session.epoch > 0 && s.session.stalledTickCount < maxStalledTickCount
 }
 
+// isStandby reports whether the servers of a preferred region hold the shares.
+func (s *Server) isStandby() bool {
+	return s.session.regionRank > 0 && s.permits.heldCount == 0 && s.session.hasActivePeer
+}
+
+func (s *Server) startSession() {
+	for rank, group := range s.origin.RankAdmissions(s.options.Servers) {
+		if index := slices.Index(group, s.options.ServerIndex); index >= 0 {
+			s.session.serverIndex, s.session.serverCount, s.session.regionRank = index, len(group), rank
+		}
+	}
+	s.sendShareQuery()
+}
+
 func (s *Server) maintainSession() {
 	if s.session.stalledTickCount++; s.origin.GetState() != rpc.LinkStalled {
 		s.session.stalledTickCount = 0
@@ -52,7 +68,7 @@ func (s *Server) maintainSession() {
 
 func (s *Server) sendShareQuery() {
 	s.origin.Send(&wire.ShareQuery{
-		ServerIndex: s.options.ServerIndex, ServerCount: s.options.ServerCount, Epoch: s.session.epoch,
+		ServerIndex: s.session.serverIndex, ServerCount: s.session.serverCount, RegionRank: s.session.regionRank, Epoch: s.session.epoch,
 		SuspendedRunID: s.suspension.runID, SuspendedShares: s.permits.getHeldShares(), Budget: s.knownBudget, BudgetOffset: s.knownBudgetOffset,
 	})
 }
@@ -80,13 +96,17 @@ func (s *Server) handleOriginMessage(message wire.Message) {
 	case *wire.PermitQuery:
 		s.handlePermitQuery(message)
 	}
+	// The shares have moved to another region. A late reply can queue its lease again after that.
+	if s.permits.heldCount == 0 && s.session.regionRank > 0 {
+		s.refuseQueuedLeases(refusalNoPermits)
+	}
 	s.dispatchReads()
 }
 
 func (s *Server) handleOriginDisconnect() {
-	s.options.Logger.Warn("origin session ended", "origin", s.options.Origin, "is_suspended", s.isSuspended())
+	s.options.Logger.Warn("origin session ended", "origin", s.origin.GetAddress(), "is_suspended", s.isSuspended())
 	if s.isSuspended() {
-		s.suspension.unanswered = append(s.suspension.unanswered, s.session.lentPermits...)
+		s.suspension.lent = append(s.suspension.lent, s.session.lentPermits...)
 	}
 	s.session = session{}
 	for _, id := range slices.Sorted(maps.Keys(s.reads)) {
@@ -97,6 +117,7 @@ func (s *Server) handleOriginDisconnect() {
 		}
 	}
 	clear(s.reads)
+	s.permits.replaceEstimate(s.env.Now(), s.permits.estimatedCount, s.permits.estimatedCount)
 	if !s.isSuspended() {
 		s.dropShares()
 	}
@@ -105,8 +126,12 @@ func (s *Server) handleOriginDisconnect() {
 // dropShares refuses every queued waiter: the next grant has no usable permit for a window.
 func (s *Server) dropShares() {
 	s.permits.setShares(s.env.Now(), nil)
+	s.refuseQueuedLeases(refusalOriginUnavailable)
+}
+
+func (s *Server) refuseQueuedLeases(cause refusal) {
 	for s.queue.root.leaseCount > 0 {
-		s.refuseLease(s.queue.getNextLease(), refusalOriginUnavailable, "")
+		s.refuseLease(s.queue.getNextLease(), cause, "")
 	}
 }
 
@@ -147,6 +172,7 @@ func (s *Server) sendRead(lease *fillLease) {
 	lease.readCount++
 	s.addLoanCredit()
 	lease.share, lease.sentAt = s.permits.takePermit(), s.env.Now()
+	s.chargeEstimatedRows(lease)
 	s.lastReadID++
 	s.lastReadAt = lease.sentAt
 	s.reads[s.lastReadID] = lease
@@ -167,6 +193,9 @@ func (s *Server) handleReadReply(reply *wire.OriginReadReply) {
 		return
 	}
 	delete(s.reads, reply.ID)
+	if reply.RowCount != 0 || len(s.rowEstimates) > 0 {
+		s.recordRowCount(lease, int(reply.RowCount))
+	}
 	s.permits.releasePermit(now, lease.share)
 	lease.share = nil
 	if reply.IsInvalidKey {

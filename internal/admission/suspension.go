@@ -19,8 +19,8 @@ type suspension struct {
 	// runID is 0 unless the session is suspended.
 	runID              uint64
 	startedAt, endedAt clock.Instant
-	// unanswered has a share for each read that was in flight when the session ended.
-	unanswered []*share
+	// unanswered has a share for each read that was in flight when the session ended, and lent for each permit of a scan.
+	unanswered, lent []*share
 }
 
 func (s *Server) isSuspended() bool { return s.suspension.runID != 0 }
@@ -40,17 +40,24 @@ func (s *Server) keepUnansweredRead(lease *fillLease) {
 }
 
 // resumeShares keeps the shares that a session's first state resumes, and revokes
-// the others. The previous origin has exited, which ends its unanswered reads.
+// the others. The previous origin may still run, and decode its unanswered reads until
+// its read lease ends, on a clock that may be 1% slower (I6).
 func (s *Server) resumeShares(states []wire.Share) {
 	resumed := slices.Clone(states)
 	for index := range resumed {
 		resumed[index].IsHeld = resumed[index].IsResumed
 	}
 	s.permits.setShares(s.env.Now(), resumed)
-	for _, taken := range s.suspension.unanswered {
+	s.releasePermits(s.suspension.lent)
+	unanswered, leaseWait := s.suspension.unanswered, wire.GetReadLease(s.origin.HasStandbys())*101/100
+	s.env.After(leaseWait, func() { s.releasePermits(unanswered) })
+	s.suspension = suspension{endedAt: s.env.Now()}
+}
+
+func (s *Server) releasePermits(shares []*share) {
+	for _, taken := range shares {
 		s.permits.releasePermit(s.env.Now(), taken)
 	}
-	s.suspension = suspension{endedAt: s.env.Now()}
 }
 
 func (s *Server) expireSuspension() {

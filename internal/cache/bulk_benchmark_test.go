@@ -38,7 +38,7 @@ func startBulkNode(b *testing.B) (n *Node) {
 	process.UsesGoroutines = true
 	if process.Do(func() {
 		n, err = New(process, Options{
-			PartitionCount: bulkPartitionCount, Origin: backendAddress, Logs: []rpc.Address{backendAddress}, Admissions: []rpc.Address{backendAddress},
+			PartitionCount: bulkPartitionCount, Origins: []rpc.Address{backendAddress}, Logs: []rpc.Address{backendAddress}, Admissions: []rpc.Address{backendAddress},
 			Memory: plan, WorkerCount: plan.ComputeWorkerCount(runtime.GOMAXPROCS(0)), RequestTimeout: time.Second, TransferRate: config.MinTransferRate,
 			FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 		})

@@ -2,16 +2,11 @@ package cache
 
 import (
 	"cmp"
-	"math"
-	"time"
 
 	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 )
-
-// discardSweepInterval leaves the sweep less than half of the turns' time.
-const discardSweepInterval = time.Millisecond
 
 // applyDiscard handles a gap at the origin (I7): p loses its entries, and is then
 // warmed as after a cold start. The origin discards all slots in one commit, so
@@ -32,7 +27,11 @@ func (s *partitionSet) applyDiscard(p *coverage.Partition, record *keyspace.Reco
 		return
 	}
 	state := p.GetState()
-	s.dropPartition(p)
+	if record.Version > 0 && state == coverage.StateVisible {
+		s.endCoverage(p) // The floor hides the entries, whose keys the rewarmer needs.
+	} else {
+		s.dropPartition(p)
+	}
 	p.SetState(state)
 	p.Floor = max(p.Floor, record.Index)
 	if state == coverage.StateVisible {
@@ -52,9 +51,9 @@ func (s *partitionSet) applyVersionFloors(floors wire.VersionFloors) {
 // raiseVersionFloor hides the entries of family below version. From here on, install rejects them, whatever their source.
 func (s *partitionSet) raiseVersionFloor(family []byte, version keyspace.Version) {
 	if s.store.DiscardFamily(family, version) {
-		s.env.After(discardSweepInterval, s.sweepDiscarded)
+		s.rewarmer.RequestSweep()
 	}
-	s.hotCopies.Decay(math.MaxInt64)
+	s.hotCopies.Clear()
 }
 
 // discardFamily keeps the other families' entries, fills and filter, and the progress of the transfer.
@@ -64,10 +63,4 @@ func (s *partitionSet) discardFamily(p *coverage.Partition, record *keyspace.Rec
 	p.Floor = max(p.Floor, record.Index)
 	s.recipient.AbandonChunk(p.ID) // It may carry a part of a filter that precedes the gap.
 	s.scan.HandleDiscard(p.ID, record.Key)
-}
-
-func (s *partitionSet) sweepDiscarded() {
-	if s.store.SweepDiscarded() {
-		s.env.After(discardSweepInterval, s.sweepDiscarded)
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin/dataset"
 )
@@ -22,11 +23,12 @@ func BenchmarkDiscardFamily(b *testing.B) {
 	for _, family := range []string{"empty", "price"} {
 		startedAt := time.Now()
 		for index := range n.partitions.byID {
+			n.partitions.store.DiscardFamily([]byte(family), dataset.BaseVersion+1)
 			n.partitions.discardFamily(&n.partitions.byID[index], &keyspace.Record{Entry: keyspace.Entry{Key: []byte(family), Version: dataset.BaseVersion + 1}, Index: 1})
 		}
 		b.ReportMetric(time.Since(startedAt).Seconds(), "s/"+family)
 		stepCount := 1
-		for n.partitions.store.SweepDiscarded() {
+		for cursor := new(store.SweepCursor); n.partitions.store.SweepDiscarded(cursor, func([]byte, keyspace.Version, store.Rank) bool { return true }); {
 			stepCount++
 		}
 		b.ReportMetric(time.Since(startedAt).Seconds()*1000/float64(stepCount), "ms/"+family+"-sweep-step")

@@ -12,6 +12,7 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // discardVersion is above every version that a test writes before its discard.
@@ -19,14 +20,20 @@ const discardVersion keyspace.Version = 1000
 
 // truncateFamily removes the rows of family, or all rows if it is empty. The only records are discards.
 func (f *testFleet) truncateFamily(family string) {
+	f.discardFamily(family, discardVersion, func(row *keyspace.Record) { row.Kind, row.Value = keyspace.KindAbsent, nil })
+}
+
+// discardFamily gives those rows version, and the content that change sets.
+func (f *testFleet) discardFamily(family string, version keyspace.Version, change func(*keyspace.Record)) {
 	b := f.backend
 	for slot := range keyspace.Slot(keyspace.SlotCount) {
-		entry := keyspace.Entry{Kind: keyspace.KindDiscarded, Key: []byte(family), Version: discardVersion}
+		entry := keyspace.Entry{Kind: keyspace.KindDiscarded, Key: []byte(family), Version: version}
 		b.records = append(b.records, keyspace.Record{Entry: entry, Index: b.getHead().Index + 1, Slot: slot})
 	}
 	for key, row := range b.rows {
 		if family == "" || family == string(keyspace.GetFamily(row.Key)) {
-			row.Kind, row.Value, row.Version, row.Index = keyspace.KindAbsent, nil, discardVersion, b.getHead().Index
+			row.Version, row.Index = version, b.getHead().Index
+			change(&row)
 			b.rows[key] = row
 		}
 	}
@@ -108,6 +115,7 @@ func TestHeadHidesEntryThatWasSavedAfterItsDiscard(t *testing.T) {
 }
 
 func TestTransferContinuesAcrossFamilyDiscards(t *testing.T) {
+	testsize.SkipIfShort(t)
 	f := startFleet(t, 2)
 	f.transferRate = 256 << 10
 	donor := f.startNode("r1-0", vfs.NewMem())

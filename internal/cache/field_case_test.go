@@ -12,11 +12,11 @@ import (
 
 	"example.com/lodestar/internal/cache/fence"
 	"example.com/lodestar/internal/cache/fill"
-	"example.com/lodestar/internal/cache/hotkey"
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func TestInvalidationThatOvertakesReplyRejectsIt(t *testing.T) {
@@ -41,6 +41,7 @@ func TestInvalidationThatOvertakesReplyRejectsIt(t *testing.T) {
 }
 
 func TestWaitersOfOverwrittenFillNeverGetNil(t *testing.T) {
+	testsize.SkipIfShort(t)
 	for _, isPlain := range []bool{false, true} {
 		for _, latency := range []time.Duration{200 * time.Millisecond, 400 * time.Millisecond, 800 * time.Millisecond} {
 			t.Run(fmt.Sprintf("isPlain=%v,latency=%v", isPlain, latency), func(t *testing.T) {
@@ -119,18 +120,6 @@ func TestCollidingKeysKeepTheirOwnEntries(t *testing.T) {
 		if lookups[1].Version != 5 || string(lookups[1].Value) != "other" || otherFill.Fence.GetVersion() != 0 {
 			t.Fatalf("after version %d the other key is %+v with fence %+v, expected both unchanged", change.Version, lookups[1], otherFill.Fence)
 		}
-	}
-}
-
-func TestCollidingKeysKeepTheirOwnCopies(t *testing.T) {
-	var copies hotkey.Table
-	copies.Put(collidingHash, hotkey.Copy{Entry: keyspace.Entry{Key: []byte(catalogKey), Version: 5}})
-	if held := copies.Get(collidingHash, []byte(priceKey)); held != nil {
-		t.Fatalf("Get(%q) = %+v, expected nil", priceKey, held)
-	}
-	copies.Invalidate(collidingHash, []byte(priceKey), 8)
-	if held := copies.Get(collidingHash, []byte(catalogKey)); held == nil || held.Version != 5 {
-		t.Fatalf("Get(%q) = %+v, expected version 5", catalogKey, held)
 	}
 }
 

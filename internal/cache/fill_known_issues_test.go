@@ -20,15 +20,26 @@ func TestSlowFillSurvivesOneEarlyWrite(t *testing.T) {
 	expectKnownRefusal(t, read)
 }
 
-func TestWarmRegionDoesNotWaitForAnOwnerThatIsBehindTheLog(t *testing.T) {
-	f := startFleetWithProduct(t, 3)
+func TestRegionWithoutTheKeyDoesNotWaitForAnOwnerThatIsBehindTheLog(t *testing.T) {
+	f := startFleet(t, 2)
+	f.writeUnseen(priceKey)
+	f.nodes["r1-0"].get(priceKey).expectFresh(1, frontend.SourceOrigin)
 	f.stopRecords("r1-0")
 	f.writeUnseen(priceKey)
 	f.run(3 * time.Second)
-	if !f.nodes["r1-0"].log.HasRecentHead() {
-		t.Fatal("r1-0 has no recent head, expected it to lack only records")
-	}
 	expectKnownRefusal(t, f.nodes["r0-0"].get(priceKey))
+}
+
+func TestAdmittedMissIsAnsweredWhileTheBudgetIsExhausted(t *testing.T) {
+	f := startFleet(t, 1)
+	f.writeUnseen(priceKey)
+	owner := f.nodes["r0-0"]
+	f.backend.originLatency = 220 * time.Millisecond
+	admitted := owner.get(priceKey)
+	f.run(10 * time.Millisecond)
+	f.backend.originLatency, f.backend.refusesFetches = 0, true
+	owner.get(catalogKey).expectStatus(frontend.StatusRefused)
+	expectKnownRefusal(t, admitted)
 }
 
 func expectKnownRefusal(t *testing.T, read *call) {

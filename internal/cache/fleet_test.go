@@ -21,6 +21,7 @@ import (
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/network/rpc/rpctest"
 	"example.com/lodestar/internal/placement"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 const (
@@ -41,7 +42,9 @@ type testFleet struct {
 	memoryLimit int64
 	workerCount int
 	// editPlan, unless nil, changes the memory of the nodes that start.
-	editPlan     func(*MemoryPlan)
+	editPlan func(*MemoryPlan)
+	// editOptions does the same for their options.
+	editOptions  func(*Options)
 	world        *rpctest.World
 	backend      *mockBackend
 	nodes        map[string]*testNode
@@ -96,7 +99,7 @@ func repeatNode(node placement.NodeIndex) []placement.NodeIndex {
 func (f *testFleet) startNode(name string, disk vfs.FS) *testNode {
 	member := f.backend.placement.Nodes[f.backend.placement.FindNode(name)].Member
 	node := &testNode{fleet: f, disk: disk, process: f.world.Start(rpc.Address{Region: member.Region, HostPort: member.RPCAddr})}
-	node.process.UsesGoroutines = isRaceEnabled // In a full store, their timing decides which worker gets the last pages.
+	node.process.UsesGoroutines = testsize.IsRaceEnabled // In a full store, their timing decides which worker gets the last pages.
 	plan, err := PlanMemory(max(f.memoryLimit, ExecutableBytes+27<<20))
 	if err != nil {
 		f.Fatal(err)
@@ -105,13 +108,17 @@ func (f *testFleet) startNode(name string, disk vfs.FS) *testNode {
 		f.editPlan(&plan)
 	}
 	node.process.Do(func() {
-		node.Node, err = New(node.process, Options{
+		options := Options{
 			Member: member, PartitionCount: testPartitionCount,
-			Origin: backendAddress, Logs: append(slices.Clone(f.otherLogs), backendAddress), Admissions: []rpc.Address{cmp.Or(f.admission, backendAddress)},
+			Origins: []rpc.Address{backendAddress}, Logs: append(slices.Clone(f.otherLogs), backendAddress), Admissions: []rpc.Address{cmp.Or(f.admission, backendAddress)},
 			Memory: plan, WorkerCount: f.workerCount, MinParallelRecords: 2, MaxStaleByFamily: map[string]time.Duration{"catalog": time.Minute}, RequestTimeout: time.Second, TransferRate: f.transferRate,
 			FS: disk, DataDirectory: testDataDirectory, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 			OnFatal: func(err error) { f.Fatal(err) },
-		})
+		}
+		if f.editOptions != nil {
+			f.editOptions(&options)
+		}
+		node.Node, err = New(node.process, options)
 	})
 	if err != nil {
 		f.Fatal(err)

@@ -13,11 +13,12 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/nearcache"
 )
 
-// runInEachDecayPhase varies the time until expired copies are next removed.
+// runInEachDecayPhase varies the phase of the counts of hot keys.
 func runInEachDecayPhase(t *testing.T, test func(*testFleet)) {
-	for phase := time.Duration(0); phase < hotDecayInterval; phase += hotDecayInterval / 2 {
+	for phase := time.Duration(0); phase < nearcache.RefreshAge; phase += nearcache.RefreshAge / 2 {
 		t.Run(fmt.Sprint("phase=", phase), func(t *testing.T) {
 			f := startFleet(t, 1)
 			f.run(phase)
@@ -33,6 +34,12 @@ func (f *testFleet) expectCopyExpires(node *testNode) {
 	f.run(890 * time.Millisecond)
 	node.startHotReads().expectValue(1, false)
 	node.get(priceKey).expectFresh(1, frontend.SourceLocal)
+	var results [1]frontend.Result
+	node.NewLocalReader().(frontend.EvidenceReader).ReadLocalWithEvidence(node.process.Now(), [][]byte{[]byte(priceKey)}, results[:])
+	// After so short a request, nearcache.Lifetime ends the copy first. After a longer one, only its age does.
+	if age := results[0].Evidence.Age; age < 900*time.Millisecond {
+		f.Fatalf("the copy's age is %v, expected at least the request's 900ms", age)
+	}
 	f.blockInput(node.options.Member.Name)
 	f.run(1110 * time.Millisecond)
 	node.get(priceKey).expectNotReplaced()

@@ -33,6 +33,7 @@ func (f *testFleet) suspendNodes(duration time.Duration, isCountedByClock bool) 
 
 func TestPauseThatAnyClockCountsEndsAllEvidence(t *testing.T) {
 	testsize.SkipIfShort(t)
+	t.Parallel()
 	for name, check := range map[string]func(owner, other *testNode, suspend func()){
 		"proof": func(owner, _ *testNode, suspend func()) {
 			suspend()

@@ -8,6 +8,7 @@ import (
 
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/nearcache"
 )
 
 func TestHotCopyTakesOnALaterVersion(t *testing.T) {
@@ -54,7 +55,7 @@ func TestHotCopyIsRefreshedAfterRequestKeyIsRecycled(t *testing.T) {
 	f.write(priceKey)
 	node, key := f.nodes["r0-1"], []byte(priceKey)
 	node.startHotReads().expectValue(1, false)
-	f.run(copyRefreshAge)
+	f.run(nearcache.RefreshAge)
 	node.Submit(&frontend.Request{Key: key, ReceivedAt: node.process.Now(), Done: func(frontend.Result) { clear(key) }})
 	if node.fills.Find(pricePartition, []byte(priceKey)) == nil {
 		t.Fatalf("no fill of %q after a read of its expiring copy, expected a refresh", priceKey)

@@ -41,7 +41,7 @@ func (s *partitionSet) Install(p *coverage.Partition, o *fill.Observation, guard
 	}
 	isFillAnswer := f != nil && o.Kind != keyspace.KindInvalidated && f.Fence.Check(o.Version, o.AsOf) == fence.Admitted
 	if isFillAnswer && f.Fence.Epoch == p.Epoch {
-		isCovered, mode = true, store.PutDemanded
+		isCovered, mode = true, f.GetPutMode()
 	}
 	if !isCovered && o.IsReplayed && p.IsRestoring() && o.AsOf <= p.RestoreThrough {
 		// Replay to the floor brings this entry past anything that the node has seen.
@@ -63,7 +63,7 @@ func (s *partitionSet) Install(p *coverage.Partition, o *fill.Observation, guard
 	if fences := s.scan.GetFences(p.ID); fences != nil {
 		fences.Raise(o.Hash, o.Version, o.WrittenAt)
 	}
-	hadCopy := s.hotCopies.Invalidate(o.Hash, o.Key, o.Version)
+	hadCopy := s.hotCopies.Invalidate(s.env.Now(), o.Hash, o.Key, o.Version)
 
 	if p.GetState() != coverage.StateUnfollowed {
 		if !isCovered || o.Kind == keyspace.KindInvalidated {

@@ -42,8 +42,8 @@ func TestServingNodeReplaysLongQueueOnlyWithoutLiveOwner(t *testing.T) {
 		isOtherOwnerLive bool
 		expectedSource   frontend.Source
 	}{
-		"short backlog": {1, true, frontend.SourceLocal},
-		"long backlog":  {maxServingReplayCount + 1, true, frontend.SourceOrigin},
+		"short replay":  {1, true, frontend.SourceLocal},
+		"long replay":   {maxServingReplayCount + 1, true, frontend.SourceOrigin},
 		"no live owner": {maxServingReplayCount + 1, false, frontend.SourceLocal},
 	} {
 		t.Run(name, func(t *testing.T) {

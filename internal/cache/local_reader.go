@@ -11,6 +11,7 @@ import (
 	"example.com/lodestar/internal/format/existence"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/traffic"
 )
 
 const (
@@ -22,8 +23,10 @@ const (
 type localReader struct {
 	partitions *partitionSet
 	hits       prometheus.Counter
-	lookups    [localBatchSize]store.Lookup
-	isProved   [localBatchSize]bool
+	// traffic is nil in the reader for other nodes.
+	traffic  *traffic.Recorder
+	lookups  [localBatchSize]store.Lookup
+	isProved [localBatchSize]bool
 	// steppedAt is the last step of the wall clock before this call.
 	steppedAt clock.Instant
 	// evidence is that of each lookup during ReadLocalWithEvidence.
@@ -47,7 +50,9 @@ func (r *localReader) ReadLocal(receivedAt clock.Instant, keys [][]byte, results
 	if len(keys) == 0 {
 		return 0
 	}
-	return r.answerLookups(receivedAt, r.checkProofs(receivedAt, keys), results)
+	count := r.answerLookups(receivedAt, r.checkProofs(receivedAt, keys), results)
+	r.traffic.RecordHits(keys, results[:count])
+	return count
 }
 
 // ReadLocalWithEvidence implements frontend.EvidenceReader. Lower bounds are loaded
@@ -76,6 +81,7 @@ func (r *localReader) ReadLocalWithEvidence(receivedAt clock.Instant, keys [][]b
 	if logID == 0 || s.logID.Load() != logID {
 		clear(results[:count])
 	}
+	r.traffic.RecordHits(keys, results[:count])
 	return count
 }
 
@@ -147,9 +153,9 @@ func (r *localReader) buildResults(receivedAt clock.Instant, lookups []store.Loo
 			held := s.hotCopies.Get(lookup.Hash, lookup.Key)
 			// If a proof has arrived, a later lookup of this key may have read the
 			// store before this copy was made, and would be the lower version (I5).
-			if held != nil && receivedAt < held.RefreshAt && held.ValidAt >= r.steppedAt && !freshness.IsFresh(s.byID[lookup.Partition].GetKeyProof(lookup.Key), receivedAt) {
+			if held != nil && held.CanAnswer(receivedAt, r.steppedAt) && !held.IsRefreshDue(receivedAt) && !freshness.IsFresh(s.byID[lookup.Partition].GetKeyProof(lookup.Key), receivedAt) {
 				kind, version, value = held.Kind, held.Version, held.Value
-				r.evidence[index] = frontend.Evidence{WrittenAt: held.WrittenAt, AsOf: held.AsOf, Age: max(receivedAt.Sub(held.ValidAt), 0)}
+				r.evidence[index] = held.GetEvidence(receivedAt)
 			}
 		} else if kind == 0 {
 			if absence, isAbsent := s.findAbsence(&s.byID[lookup.Partition], lookup.Hash, lookup.Key); isAbsent {
@@ -186,7 +192,7 @@ func (s *partitionSet) findAbsence(p *coverage.Partition, hash keyspace.Hash, ke
 }
 
 // ObserveLocal returns what the partition's entries say about key, fresh or not.
-// It runs in a turn, and the value is valid until its next call.
+// An invalidated key is not resident, but has a Version. It runs in a turn, and the value is valid until its next call.
 func (s *partitionSet) ObserveLocal(p *coverage.Partition, hash keyspace.Hash, key []byte) (fill.Observation, bool) {
 	if p.GetState() != coverage.StateVisible {
 		return fill.Observation{}, false
@@ -209,7 +215,7 @@ func (s *partitionSet) ObserveLocal(p *coverage.Partition, hash keyspace.Hash, k
 		o.Kind, o.Version = keyspace.KindAbsent, absence.Version
 		o.WrittenAt, o.AsOf = absence.WrittenAt, p.GetCompleteThrough()
 	default:
-		return fill.Observation{}, false
+		return fill.Observation{Entry: keyspace.Entry{Version: lookup.Version}}, false
 	}
 	return o, true
 }

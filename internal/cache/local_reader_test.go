@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/cache/hotkey"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/nearcache"
 )
 
 // A proof arrives between the checks of two lookups of one key, and a newer hot
@@ -24,8 +24,8 @@ func TestHotCopyDoesNotPrecedeOlderEntryInOneBatch(t *testing.T) {
 	p.RaiseProof(receivedAt)
 	reader.isProved[1] = true
 	lookups = reader.readEntries(lookups)
-	owner.partitions.hotCopies.Put(lookups[0].Hash, hotkey.Copy{
-		Entry: keyspace.Entry{Key: key, Kind: keyspace.KindValue, Version: lookups[0].Version + 1}, ValidAt: receivedAt, RefreshAt: receivedAt + 1,
+	owner.partitions.hotCopies.Put(receivedAt, lookups[0].Hash, &nearcache.Copy{
+		Entry: keyspace.Entry{Key: key, Kind: keyspace.KindValue, Version: lookups[0].Version + 1}, ValidAt: receivedAt,
 	})
 	var results [2]frontend.Result
 	reader.buildResults(receivedAt, lookups, results[:])

@@ -1,8 +1,6 @@
 package cache
 
 import (
-	"math"
-
 	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/clock"
@@ -88,7 +86,7 @@ func (n logHost) AdoptLog(head keyspace.Offset) {
 		p.Floor = head.Index
 		p.WrittenAt.Store(0)
 	}
-	n.partitions.hotCopies.Decay(math.MaxInt64)
+	n.partitions.hotCopies.Clear()
 	n.partitions.store.ClearVersionFloors() // In the new log, a key that was never written has version 0.
 	n.partitions.discardedThrough = 0
 	n.partitions.clearAheadVersions()

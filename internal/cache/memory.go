@@ -41,6 +41,8 @@ type MemoryPlan struct {
 	MaxThreadCount int
 	// MaxFillCount bounds the keys that are being fetched.
 	MaxFillCount int
+	// MaxRewarmCount bounds those that are fetched because their family was discarded.
+	MaxRewarmCount int
 	// MaxWaiterCount bounds the reads that wait.
 	MaxWaiterCount int
 }
@@ -59,6 +61,7 @@ func PlanMemory(limitBytes int64) (MemoryPlan, error) {
 		MaxFillCount:   int(workingBytes / 4 / fillBytes),
 		MaxWaiterCount: int(workingBytes / 512),
 	}
+	plan.MaxRewarmCount = plan.MaxFillCount / 8
 	plan.HeapBytes = workingBytes + plan.ClientBytes + plan.FilterBytes
 	plan.StoreBytes = limitBytes - ExecutableBytes - plan.HeapBytes
 	return plan, nil

@@ -27,6 +27,7 @@ type metrics struct {
 	originFetches, limitedMisses, logGaps, logBytes          prometheus.Counter
 	transferReceivedBytes, transferSentBytes                 prometheus.Counter
 	snapshotRounds, snapshotWriteErrors, snapshotLoadErrors  prometheus.Counter
+	adoptedPartitions                                        prometheus.Counter
 
 	// peerFetches is not exported. It paces the transfers.
 	peerFetches prometheus.Counter
@@ -80,6 +81,7 @@ func newMetrics(registerer prometheus.Registerer, entries *store.Store) *metrics
 		transferReceivedBytes: newCounter("transfer_received_bytes_total", "Bytes received from donors."),
 		transferSentBytes:     newCounter("transfer_sent_bytes_total", "Bytes sent as a donor."),
 		snapshotRounds:        newCounter("snapshots_total", "Completed snapshots of all partitions."),
+		adoptedPartitions:     newCounter("adopted_partitions_total", "Partitions that the node took from the memory of its previous process."),
 
 		proofAge:   newGauge("proof_age_seconds", "Age of the oldest proof among the followed partitions; +Inf if one has none."),
 		logLag:     newGauge("log_lag_records", "Records between the applied index and the latest head."),
@@ -100,6 +102,7 @@ func newMetrics(registerer prometheus.Registerer, entries *store.Store) *metrics
 // CountRefusals counts requests that a protocol server has refused by itself. It may run outside the turns.
 func (n *Node) CountRefusals(code frontend.RefusalCode, readCount, writeCount int) {
 	n.metrics.refusedReads.Add(float64(readCount))
+	n.options.Traffic.RecordUnparsedRefusals(readCount)
 	n.metrics.writesByStatus[frontend.StatusRefused].Add(float64(writeCount))
 	n.metrics.refusalsByCode[code].Add(uint64(readCount + writeCount))
 }

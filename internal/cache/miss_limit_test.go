@@ -83,6 +83,7 @@ func (f *testFleet) cacheElsewhere(count int) (keys []string) {
 
 func TestEmptyFleetRefusesExcessMissesWithoutMessages(t *testing.T) {
 	testsize.SkipIfShort(t)
+	t.Parallel()
 	const budget, seconds = 200, 5
 	f, node := startOverloadedFleet(t, budget)
 	readCount := f.backend.originReadCount
@@ -153,6 +154,7 @@ func TestRepeatedMissPassesTheLimit(t *testing.T) {
 
 func TestMissLimitEndsWithTheOverload(t *testing.T) {
 	testsize.SkipIfShort(t)
+	t.Parallel()
 	f, node := startOverloadedFleet(t, 200)
 	f.backend.budget = 0
 	node.floodMisses(fill.MissLimitDuration, nil, nil)
@@ -173,6 +175,7 @@ func TestLowPriorityMissesAreLimited(t *testing.T) {
 }
 
 func TestLowPriorityRefusalsLimitNoOtherMiss(t *testing.T) {
+	testsize.SkipIfShort(t)
 	f := startFleet(t, 3)
 	f.backend.refusesFetches = true
 	node := f.nodes["r0-0"]
@@ -185,6 +188,7 @@ func TestLowPriorityRefusalsLimitNoOtherMiss(t *testing.T) {
 
 func TestOverloadRefusesNoKeyOfAWarmPeer(t *testing.T) {
 	testsize.SkipIfShort(t)
+	t.Parallel()
 	for name, prepare := range map[string]func(*testFleet){
 		"the origin has caught up": func(f *testFleet) { f.run(fill.MaxRefillPause) },
 		"the peer returns with a snapshot": func(f *testFleet) {
@@ -216,6 +220,7 @@ func TestOverloadRefusesNoKeyOfAWarmPeer(t *testing.T) {
 
 func TestRefillingNodeAsksPeersThatHoldItsMisses(t *testing.T) {
 	testsize.SkipIfShort(t)
+	t.Parallel()
 	f := startFleet(t, 3)
 	keys, node := f.cacheElsewhere(3000), f.nodes["r0-0"]
 	f.backend.refusesFetches = true
@@ -280,6 +285,7 @@ func TestMissLimitPassesMissesOfSmallFamilyToAdmission(t *testing.T) {
 }
 
 func TestFamiliesShareTheRateOfRefusedMisses(t *testing.T) {
+	testsize.SkipIfShort(t)
 	f := startFleet(t, 1)
 	f.backend.refusesFetches = true
 	countFetches := func(duration time.Duration) (fetchCount int) {

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/cache/fill"
-	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/cache/lease"
 	"example.com/lodestar/internal/cache/logconsumer"
 	"example.com/lodestar/internal/cache/persist"
+	"example.com/lodestar/internal/cache/rewarm"
 	"example.com/lodestar/internal/cache/scanclient"
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/clock"
@@ -30,8 +30,8 @@ const (
 	// tickInterval is the resolution of deadlines, retries and stall detection.
 	// The tick runs only while something is pending.
 	tickInterval = flow.WheelResolution
-	// hotDecayInterval is the half-life of the read counts of hot keys.
-	hotDecayInterval = 500 * time.Millisecond
+	// warmUpSampleInterval is the period of warmer.sampleWarmUp.
+	warmUpSampleInterval = 500 * time.Millisecond
 )
 
 // Node is a cache node. It passes events to its parts, and decides what concerns them
@@ -48,6 +48,7 @@ type Node struct {
 	warmer     *warmer
 	restorer   *restorer
 	snapshots  *persist.Writer
+	memory     sharedMemory
 
 	admissions []*fill.Peer
 	// receiveLimit is that of the links to nodes and admission. The log's input never waits for it.
@@ -63,11 +64,11 @@ func New(env rpc.Env, options Options) (*Node, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	entries, err := store.New(store.Options{MemoryLimit: options.Memory.StoreBytes, PartitionCount: options.PartitionCount, SegmentCount: options.WorkerCount})
+	memory, entries, err := openStore(&options)
 	if err != nil {
 		return nil, fmt.Errorf("create the store: %w", err)
 	}
-	n := &Node{services: &services{env: env, options: options, metrics: newMetrics(options.Registerer, entries)}}
+	n := &Node{memory: memory, services: &services{env: env, options: options, metrics: newMetrics(options.Registerer, entries)}}
 	n.onTick, n.receiveLimit = n.tick, rpc.NewReceiveLimit(2*options.Memory.PeerBytes)
 	n.createParts(entries)
 	n.lease = lease.New(env, lease.Options{Member: options.Member, MaxStaleByFamily: options.MaxStaleByFamily, Logger: options.Logger})
@@ -75,10 +76,7 @@ func New(env rpc.Env, options Options) (*Node, error) {
 	env.After(maxAcceptDelay, n.acceptClients)
 	rpc.Repeat(env, heartbeatInterval, n.sendHeartbeat)
 	rpc.Repeat(env, heartbeatInterval, n.membership.confirmName)
-	rpc.Repeat(env, hotDecayInterval, func() {
-		n.partitions.hotCopies.Decay(env.Now().Add(-freshness.Bound))
-		n.warmer.sampleWarmUp()
-	})
+	rpc.Repeat(env, warmUpSampleInterval, n.warmer.sampleWarmUp)
 	if options.WorkerCount > 1 {
 		n.partitions.rebalanceMemory()
 	}
@@ -91,11 +89,17 @@ func (n *Node) createParts(entries *store.Store) {
 	n.partitions, n.responder = partitions, &responder{services: shared}
 	n.membership = &membership{services: shared, peerLinks: rpc.NewLinkGroup(n.env), connectPeer: n.connectPeer}
 	n.writes = &writeHandler{services: shared, partitions: partitions, responder: n.responder}
-	n.writes.origin = writelink.New(n.env, rpc.NewLinkGroup(n.env), o.Origin, o.RequestTimeout, writelink.Callbacks{OnSequenced: n.writes.acknowledgeWrite, OnFailure: n.writes.failWrite})
+	n.writes.origin = writelink.New(n.env, o.Origins, o.RequestTimeout, writelink.Callbacks{
+		OnSequenced: n.writes.acknowledgeWrite, OnFailure: n.writes.failWrite, OnConnect: n.rankAdmissions,
+	})
 	for _, address := range o.Admissions {
 		n.admissions = append(n.admissions, n.connectPeer(address))
 	}
 	n.fills = n.newFillManager()
+	n.rankAdmissions()
+	partitions.rewarmer = rewarm.New(n.env, rewarm.Options{
+		Store: entries, Fills: n.fills, PartitionCount: o.PartitionCount, MaxFillCount: o.Memory.MaxRewarmCount, Logger: o.Logger, Registerer: o.Registerer,
+	})
 	n.reads = &readHandler{services: shared, partitions: partitions, fills: n.fills, responder: n.responder}
 	n.server = &peerServer{services: shared, partitions: partitions, fills: n.fills, responder: n.responder, reads: n.reads}
 	n.warmer = &warmer{services: shared, membership: n.membership, partitions: partitions, fills: n.fills, checkReady: n.CheckReady}
@@ -106,13 +110,18 @@ func (n *Node) createParts(entries *store.Store) {
 	partitions.fills, partitions.recipient, partitions.scan, partitions.snapshots = n.fills, n.warmer.recipient, n.warmer.scan, n.snapshots
 }
 
+// rankAdmissions sends misses to the region of the active origin replica.
+func (n *Node) rankAdmissions() {
+	n.fills.SetAdmissionGroups(n.writes.origin.RankAdmissions(n.options.Admissions))
+}
+
 func (n *Node) newFillManager() *fill.Manager {
 	o, m, s := &n.options, n.metrics, n.partitions
 	return fill.NewManager(n.env, &n.log, fill.Options{
 		Entries: s, Responder: n.responder, Topology: n.membership, ScheduleTick: n.scheduleTick,
-		Region: o.Member.Region, PartitionCount: o.PartitionCount, Partitions: s.byID, Store: s.store, HotCopies: &s.hotCopies,
+		Region: o.Member.Region, PartitionCount: o.PartitionCount, Partitions: s.byID, Store: s.store, HotCopies: s.hotCopies,
 		Owners: &n.membership.owners, PeerLinks: n.membership.peerLinks,
-		Shedder: &n.shedder, Admissions: n.admissions, RequestTimeout: o.RequestTimeout,
+		Shedder: &n.shedder, Admissions: n.admissions, Origin: n.writes.origin.Link, RequestTimeout: o.RequestTimeout,
 		MaxFillCount: o.Memory.MaxFillCount, MaxWaiterCount: o.Memory.MaxWaiterCount, PeerBytes: o.Memory.PeerBytes,
 		Metrics: fill.Metrics{
 			RejectedByFence: m.fillsRejectedByFence, RejectedByFloor: m.fillsRejectedByFloor, Expired: m.fillsExpired,
@@ -122,7 +131,10 @@ func (n *Node) newFillManager() *fill.Manager {
 }
 
 // Close releases the store. The node's turns and its readers must have stopped.
-func (n *Node) Close() { n.partitions.store.Close() }
+func (n *Node) Close() {
+	n.partitions.store.Close()
+	n.memory.closeFile()
+}
 
 // GetPlacement implements frontend.Node.
 func (n *Node) GetPlacement() *placement.Map { return n.membership.GetPlacement() }
@@ -239,7 +251,9 @@ func (n *Node) HandleClose(conn rpc.Conn, _ error) {
 
 // NewLocalReader implements frontend.Node.
 func (n *Node) NewLocalReader() frontend.LocalReader {
-	return n.partitions.newLocalReader(n.metrics.readsBySource[frontend.SourceLocal])
+	reader := n.partitions.newLocalReader(n.metrics.readsBySource[frontend.SourceLocal])
+	reader.traffic = n.options.Traffic
+	return reader
 }
 
 // GetScanClient returns the receiver of the origin's scans. Its methods run in turns.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"os"
 	"slices"
 	"time"
 
@@ -16,16 +17,17 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/traffic"
 )
 
 // Options configures a Node. A field is required unless it says otherwise.
 type Options struct {
 	Member         wire.Member
 	PartitionCount keyspace.PartitionCount
-	// Shard holds the keys that the node serves. Origin, Logs and Admissions are its servers.
-	Shard  keyspace.Shard
-	Origin rpc.Address
-	Logs   []rpc.Address
+	// Shard holds the keys that the node serves. Origins, Logs and Admissions are its servers.
+	Shard   keyspace.Shard
+	Origins []rpc.Address
+	Logs    []rpc.Address
 	// Admissions is in the same order on every node, so that all requests for
 	// one key meet at one server.
 	Admissions []rpc.Address
@@ -47,8 +49,14 @@ type Options struct {
 	DataDirectory string
 	// DirectoryLock is the zero value unless the process has locked DataDirectory.
 	DirectoryLock wire.DirectoryLock
-	Logger        *slog.Logger
-	Registerer    prometheus.Registerer
+	// SharesMemory puts the store in shared memory, for DetachMemory.
+	SharesMemory bool
+	// InheritedMemory, unless nil, is what DetachMemory returned in an earlier process. New adopts or closes it.
+	InheritedMemory *os.File
+	Logger          *slog.Logger
+	Registerer      prometheus.Registerer
+	// Traffic, unless nil, records the reads of clients.
+	Traffic *traffic.Recorder
 	// OpenClientPort, unless nil, runs once, in a turn, before the node is first ready.
 	OpenClientPort func()
 	// OnFatal reports an error after which the node cannot serve. It runs in a turn.
@@ -62,8 +70,8 @@ func (o *Options) validate() error {
 		}
 	}
 	switch {
-	case len(o.Logs) == 0 || len(o.Admissions) == 0:
-		return errors.New("at least one log replica and one admission server are required")
+	case len(o.Origins) == 0 || len(o.Logs) == 0 || len(o.Admissions) == 0:
+		return errors.New("at least one origin, one log replica and one admission server are required")
 	case o.RequestTimeout < config.MinRequestTimeout:
 		return fmt.Errorf("request timeout is %v, expected at least %v", o.RequestTimeout, config.MinRequestTimeout)
 	case o.WorkerCount < 1 || o.WorkerCount > workerpool.MaxWorkerCount:

@@ -9,6 +9,7 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func TestSlowOriginReadFillsTheCacheUnderItsFence(t *testing.T) {
@@ -44,6 +45,7 @@ func (n *testNode) countFetches(keys []string, onStep func()) (fetchCount int) {
 }
 
 func TestOverloadedRegionGetsFewLookupsAndCausesNoOriginRead(t *testing.T) {
+	testsize.SkipIfShort(t)
 	f := startFleet(t, 2)
 	keys, overloaded := f.cacheElsewhere(3000), f.nodes["r1-0"]
 	delayRequests := func() {

@@ -7,13 +7,14 @@ import (
 	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/cache/filters"
-	"example.com/lodestar/internal/cache/hotkey"
 	"example.com/lodestar/internal/cache/persist"
+	"example.com/lodestar/internal/cache/rewarm"
 	"example.com/lodestar/internal/cache/scanclient"
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/cache/transfer"
 	"example.com/lodestar/internal/cache/workerpool"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/nearcache"
 )
 
 // partitionSet is what the node holds of every partition, and the one path by which that
@@ -23,7 +24,7 @@ type partitionSet struct {
 	byID      []coverage.Partition
 	store     *store.Store
 	filters   *filters.Set
-	hotCopies hotkey.Table
+	hotCopies *nearcache.Cache
 	// logID is the keyspace.LogID of the partitions' indexes, or 0 while that changes.
 	logID atomic.Uint64
 	// discardedThrough is the last record of the last gap at the origin that was counted.
@@ -34,6 +35,8 @@ type partitionSet struct {
 	workers []worker
 	records recordBatch
 
+	rewarmer *rewarm.Rewarmer
+
 	// These have the fences that Install raises, and the changes that it records.
 	fills     *fill.Manager
 	recipient *transfer.Recipient
@@ -43,7 +46,7 @@ type partitionSet struct {
 
 func newPartitionSet(shared *services, entries *store.Store) *partitionSet {
 	o := &shared.options
-	s := &partitionSet{services: shared, store: entries, byID: coverage.NewPartitions(o.PartitionCount, &shared.log)}
+	s := &partitionSet{services: shared, store: entries, byID: coverage.NewPartitions(o.PartitionCount, &shared.log), hotCopies: nearcache.New(hotCopyBytes, hotReadCount)}
 	s.filters = filters.NewSet(o.PartitionCount, filters.Limits{
 		TotalBytes: o.Memory.FilterBytes, GrownBytes: o.Memory.PeerBytes, BorrowMemory: func() int { return s.releaseStoreMemory(0) },
 	})
@@ -81,6 +84,12 @@ func (s *partitionSet) followPartition(p *coverage.Partition, state coverage.Sta
 // dropPartition ends coverage: it discards the entries, and the new epoch stops
 // the fills in flight from installing theirs (I4, I7).
 func (s *partitionSet) dropPartition(p *coverage.Partition) {
+	s.endCoverage(p)
+	s.store.Drop(p.ID)
+}
+
+// endCoverage is dropPartition for a caller that has hidden the entries.
+func (s *partitionSet) endCoverage(p *coverage.Partition) {
 	p.EndProof()
 	s.handlePartitionGap(p)
 	s.filters.DropFilter(p.ID)
@@ -88,7 +97,6 @@ func (s *partitionSet) dropPartition(p *coverage.Partition) {
 	p.Epoch++
 	s.recipient.StopTransfer(p.ID)
 	p.SetState(coverage.StateUnfollowed)
-	s.store.Drop(p.ID)
 	s.scan.HandleDiscard(p.ID, nil)
 	p.AsOf.Store(0)
 }

@@ -34,7 +34,7 @@ func TestOnlyAnAcceptableHitIsAnsweredOutsideTheTurns(t *testing.T) {
 		{name: "later index", edit: func(fetch *wire.Fetch) { fetch.Required.Index++ }},
 		{name: "other log", edit: func(fetch *wire.Fetch) { fetch.Required.LogID++ }},
 		{name: "expired proof", delay: 2 * time.Second},
-		{name: "backlog", bufferedBytes: idlePeerBytes - 1},
+		{name: "unsent output", bufferedBytes: idlePeerBytes - 1},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			f := startFleet(t, 1)

@@ -69,6 +69,8 @@ func (s *peerServer) answerLookup(w *fill.Waiter, key []byte) bool {
 		s.responder.sendFetchReply(w, &wire.FetchReply{Status: status}, &o)
 	case status == wire.FetchHit, o.Kind != 0 && s.shedder.GetLoad(s.env.Now()) != flow.LoadNormal:
 		s.responder.sendFetchReply(w, &wire.FetchReply{Status: wire.FetchBusy, RefusalCode: uint8(frontend.RefusalOverloaded)}, nil)
+	case status == wire.FetchBusy:
+		s.responder.sendFetchReply(w, &wire.FetchReply{Status: status, Version: o.Version, Evidence: wire.Evidence{LogID: s.log.GetID()}}, nil)
 	default:
 		s.responder.sendFetchReply(w, &wire.FetchReply{Status: status}, nil)
 	}

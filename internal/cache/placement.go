@@ -118,6 +118,7 @@ func (n *Node) followPlacement() {
 			isChanged = true
 		}
 	}
+	n.adoptPartitions()
 	if isChanged && m.hasFollowed {
 		n.partitions.subscribe()
 	}

@@ -9,6 +9,7 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/nearcache"
 )
 
 // readHandler answers the reads that the hit path has not, from memory or by a fill.
@@ -55,16 +56,16 @@ func (h *readHandler) answerFromMemory(w *fill.Waiter, key []byte, minVersion ke
 		return true
 	}
 	held := h.partitions.hotCopies.Get(hash, key)
-	if held == nil {
+	if held == nil || !held.CanAnswer(w.ReceivedAt, w.MinValidAt) {
 		return false
 	}
-	o := fill.Observation{Entry: held.Entry, Hash: hash, WrittenAt: held.WrittenAt, AsOf: held.AsOf, ValidAt: held.ValidAt}
+	o := fill.Observation{Entry: held.Entry, Hash: hash, WrittenAt: held.Evidence.WrittenAt, AsOf: held.Evidence.AsOf, ValidAt: held.ValidAt, MinAge: held.Evidence.Age}
 	if !w.CanAccept(&o) || o.Version < minVersion {
 		return false
 	}
 	h.responder.AnswerWaiter(w, &fill.Answer{Observation: o, IsValueOwned: true})
-	if h.env.Now() >= held.RefreshAt && w.Request != nil {
-		h.fills.RefreshCopy(held.Key, copyRefreshAge) // Done may have recycled key.
+	if w.Request != nil && held.ClaimRefresh(h.env.Now()) {
+		h.fills.RefreshCopy(held.Key, nearcache.RefreshAge) // Done may have recycled key.
 	}
 	return true
 }

@@ -9,6 +9,7 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/routing"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/placement"
 )
@@ -124,6 +125,18 @@ func TestBusyPeerDoesNotCauseOriginRead(t *testing.T) {
 	f.write("price:{2}")
 	f.run(3 * time.Second)
 	f.nodes["r1-0"].get(priceKey).expectStatus(frontend.StatusRefused)
+	f.expectOriginReads(1)
+}
+
+func TestWarmRegionDoesNotWaitForAnOwnerThatIsBehindTheLog(t *testing.T) {
+	f := startFleetWithProduct(t, 3)
+	f.stopRecords("r1-0")
+	f.writeUnseen(priceKey)
+	f.run(3 * time.Second)
+	if !f.nodes["r1-0"].log.HasRecentHead() {
+		t.Fatal("r1-0 has no recent head, expected it to lack only records")
+	}
+	f.nodes["r0-0"].get(priceKey).expectFresh(2, frontend.SourceOrigin)
 	f.expectOriginReads(1)
 }
 
@@ -246,8 +259,8 @@ func TestUrgentFillOfNewKeyDoesNotWaitForStalledOwner(t *testing.T) {
 			last = f.nodes["r0-0"].get(priceKey)
 		}
 		latency := last.expectFresh(1, frontend.SourceOrigin).latency
-		if hasWaited := latency >= rpc.BriefStallDuration; hasWaited != (readCount < fill.UrgentReadCount) {
-			t.Errorf("latency of %d reads = %v, expected at least %v only below %d reads", readCount, latency, rpc.BriefStallDuration, fill.UrgentReadCount)
+		if hasWaited := latency >= routing.BriefStallDuration; hasWaited != (readCount < fill.UrgentReadCount) {
+			t.Errorf("latency of %d reads = %v, expected at least %v only below %d reads", readCount, latency, routing.BriefStallDuration, fill.UrgentReadCount)
 		}
 		f.expectOriginReads(1)
 	}

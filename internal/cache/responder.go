@@ -45,7 +45,7 @@ func (r *responder) AnswerWaiter(w *fill.Waiter, a *fill.Answer) {
 		w.Request.Session.RecordOriginRead(a.Kind == keyspace.KindValue)
 	}
 	r.countFreshRead(w.Request, a.Source)
-	w.Request.Done(a.MakeResult(r.log.GetID(), w.ReceivedAt))
+	r.completeRead(w.Request, a.MakeResult(r.log.GetID(), w.ReceivedAt))
 }
 
 // RefuseWaiter ends a read that has no fresh answer. lastKnown is nil, or a
@@ -69,12 +69,17 @@ func (r *responder) RefuseWaiter(w *fill.Waiter, refusal frontend.Result, lastKn
 		result := lastKnown.MakeResult(r.log.GetID(), w.ReceivedAt)
 		result.IsStale = true
 		r.metrics.staleReads.Inc()
-		request.Done(result)
+		r.completeRead(request, result)
 	default:
 		r.metrics.refusedReads.Inc()
 		r.metrics.refusalsByCode[refusal.Code].Add(1)
-		request.Done(refusal)
+		r.completeRead(request, refusal)
 	}
+}
+
+func (r *responder) completeRead(request *frontend.Request, result frontend.Result) {
+	r.options.Traffic.RecordRead(request.Key, &result)
+	request.Done(result)
 }
 
 func (r *responder) canServeStale(o *fill.Observation, receivedAt clock.Instant) bool {

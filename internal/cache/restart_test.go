@@ -10,6 +10,7 @@ import (
 
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/status"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // restartIntoSlowRestore restarts a node that has a snapshot, and keeps it restoring.
@@ -75,6 +76,7 @@ func TestDrainSavesFilledKeysAndNeverRemovesASnapshot(t *testing.T) {
 }
 
 func TestStatusPredictsTheEndOfWarmUp(t *testing.T) {
+	testsize.SkipIfShort(t)
 	f := startFleet(t, 2)
 	f.transferRate = 256 << 10
 	for item := range 8000 {

@@ -27,9 +27,11 @@ type restorer struct {
 	hasSnapshotGap bool
 }
 
+func (o *Options) getSnapshotDirectory() string { return snapshot.GetDirectory(o.FS, o.DataDirectory) }
+
 func (r *restorer) newSnapshotWriter() *persist.Writer {
 	return persist.NewWriter(r.env, r, persist.Options{
-		FS: r.options.FS, Directory: snapshot.GetDirectory(r.options.FS, r.options.DataDirectory), Store: r.partitions.store, Workers: r.partitions.pool,
+		FS: r.options.FS, Directory: r.options.getSnapshotDirectory(), Store: r.partitions.store, Workers: r.partitions.pool,
 		PartitionCount: r.options.PartitionCount, MaxChangeBytes: r.options.Memory.PeerBytes, Logger: r.options.Logger,
 		Rounds: r.metrics.snapshotRounds, WriteErrors: r.metrics.snapshotWriteErrors, LoadErrors: r.metrics.snapshotLoadErrors,
 	})

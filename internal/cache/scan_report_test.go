@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func TestScanReportsTheRowsThatAFullNodeDrops(t *testing.T) {
+	testsize.SkipIfShort(t)
 	f, node := startFleetWithUncachedPrice(t, 1)
 	const valueBytes = 4000
 	f.backend.isPlain = true

@@ -12,6 +12,7 @@ import (
 // The restarted owner runs for 1 ms per stall. It thus answers pings, but needs several stalls for a miss.
 func TestStarvedOwnerFailsNoReadOfOtherNodes(t *testing.T) {
 	testsize.SkipIfShort(t)
+	t.Parallel()
 	for _, regionCount := range []int{1, 2} {
 		for _, startupDuration := range []time.Duration{0, time.Second} {
 			for stall := 100 * time.Millisecond; stall <= 800*time.Millisecond; stall += 50 * time.Millisecond {

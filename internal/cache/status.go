@@ -18,13 +18,7 @@ func (n *Node) GetStatus(needsPlacement bool) status.Process {
 		OwnedPartitions: n.membership.countOwnedPartitions(), FollowedPartitions: followedCount,
 		WarmFraction: 1 - remainingPartitions/float64(max(followedCount, 1)),
 		EntryCount:   uint64(status.ReadMetric(m.entryCount)), StoreBytes: uint64(status.ReadMetric(m.storeBytes)),
-		Reads: status.Reads{
-			Local:   uint64(status.ReadMetric(m.readsBySource[frontend.SourceLocal])),
-			Peer:    uint64(status.ReadMetric(m.readsBySource[frontend.SourcePeer])),
-			Origin:  uint64(status.ReadMetric(m.readsBySource[frontend.SourceOrigin])),
-			Stale:   uint64(status.ReadMetric(m.staleReads)),
-			Refused: uint64(status.ReadMetric(m.refusedReads)),
-		},
+		Reads: m.sumReads(),
 		Writes: status.Writes{
 			Acknowledged: uint64(status.ReadMetric(m.writesByStatus[frontend.StatusOK])),
 			Refused:      uint64(status.ReadMetric(m.writesByStatus[frontend.StatusRefused])),
@@ -54,4 +48,20 @@ func (n *Node) GetStatus(needsPlacement bool) status.Process {
 		process.Placement = status.NewPlacement(n.GetPlacement())
 	}
 	return process
+}
+
+func (m *metrics) sumReads() status.Reads {
+	return status.Reads{
+		Local:   uint64(status.ReadMetric(m.readsBySource[frontend.SourceLocal])),
+		Peer:    uint64(status.ReadMetric(m.readsBySource[frontend.SourcePeer])),
+		Origin:  uint64(status.ReadMetric(m.readsBySource[frontend.SourceOrigin])),
+		Stale:   uint64(status.ReadMetric(m.staleReads)),
+		Refused: uint64(status.ReadMetric(m.refusedReads)),
+	}
+}
+
+// GetStatistics may run outside the turns.
+func (n *Node) GetStatistics() frontend.Statistics {
+	reads, stats := n.metrics.sumReads(), n.partitions.store.GetStats()
+	return frontend.Statistics{EntryCount: stats.EntryCount, EntryBytes: stats.ResidentBytes, HitCount: reads.Local, MissCount: reads.CountAll() - reads.Local}
 }

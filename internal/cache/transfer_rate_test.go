@@ -25,6 +25,7 @@ func (n *testNode) setTransferRate(rate int64) {
 
 func TestTransferYieldsOnlyToTheNodesOwnDelay(t *testing.T) {
 	testsize.SkipIfShort(t)
+	t.Parallel()
 	for _, test := range []struct {
 		name, delayedNode, observedNode string
 		hasReads, isExpectedAtMinimum   bool
@@ -122,6 +123,8 @@ func TestLowTransferRateIsNotLimitedToOneEntryPerRoundTrip(t *testing.T) {
 
 // The donor's link carries its chunks and its replies to reads in one queue. Its capacity falls during the transfer.
 func TestTransferKeepsReadLatencyBounded(t *testing.T) {
+	testsize.SkipIfShort(t)
+	t.Parallel()
 	const (
 		earlierCapacity, laterCapacity = 16 << 20, 4 << 20
 		valueBytes, keyCount           = 4000, 12_000

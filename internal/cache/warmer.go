@@ -58,7 +58,7 @@ func (w *warmer) connect(receiveLimit *rpc.ReceiveLimit) {
 		MaxBytes: o.Memory.PeerBytes, ReceivedBytes: w.metrics.transferReceivedBytes, Logger: o.Logger,
 	})
 	w.scan = scanclient.New(w.env, scanclient.Options{
-		Host: w, Snapshots: w.snapshots, Origin: o.Origin, PartitionCount: o.PartitionCount, MaxBytes: o.Memory.PeerBytes, Logger: o.Logger,
+		Host: w, Snapshots: w.snapshots, Origins: o.Origins, PartitionCount: o.PartitionCount, MaxBytes: o.Memory.PeerBytes, Logger: o.Logger,
 	})
 }
 

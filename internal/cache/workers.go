@@ -30,7 +30,7 @@ func (s *partitionSet) getWorker(p *coverage.Partition) *worker {
 	return &s.workers[s.pool.GetWorkerIndex(p.ID)]
 }
 
-// assignWorker gives an unfollowed partition to the worker that has the fewest. Nothing on disk or in a message depends on the choice.
+// assignWorker gives an unfollowed partition to the worker that has the fewest, or its adopted entries. Nothing on disk or in a message depends on the choice.
 func (s *partitionSet) assignWorker(p *coverage.Partition) {
 	counts := make([]int, len(s.workers))
 	for index := 0; index < len(s.byID) && len(counts) > 1; index++ {
@@ -38,9 +38,12 @@ func (s *partitionSet) assignWorker(p *coverage.Partition) {
 			counts[s.pool.GetWorkerIndex(other.ID)]++
 		}
 	}
-	index := slices.Index(counts, slices.Min(counts))
+	index, isAdopted := s.store.FindSegment(p.ID)
+	if !isAdopted {
+		index = slices.Index(counts, slices.Min(counts))
+		s.store.AssignPartition(p.ID, index)
+	}
 	s.pool.AssignPartition(p.ID, index)
-	s.store.AssignPartition(p.ID, index)
 }
 
 // forgetAppliedVersions drops the versions that are no longer ahead of the log.

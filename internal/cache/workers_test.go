@@ -8,11 +8,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/lodestar/internal/cache/hotkey"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/nearcache"
 	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // restartWithWorkers restarts a node on disk with workerCount workers, and waits until it is warm.
@@ -43,6 +44,7 @@ func TestPartitionsAreSpreadOverTheWorkers(t *testing.T) {
 }
 
 func TestSnapshotsLoadWithAnyWorkerCount(t *testing.T) {
+	testsize.SkipIfShort(t)
 	f := startFleetWithCatalog(t, 1)
 	node := f.nodes["r0-0"]
 	for _, workerCount := range []int{4, 1, 3, 8} {
@@ -117,7 +119,7 @@ func TestRecordOfAParallelSectionReplacesAHotCopyAndCreatesItsEntry(t *testing.T
 	f := startFleet(t, 1)
 	node := f.restartWithWorkers("r0-0", 4, vfs.NewMem())
 	key := []byte(priceKey)
-	node.partitions.hotCopies.Put(keyspace.HashKey(key), hotkey.Copy{Entry: keyspace.Entry{Key: key, Kind: keyspace.KindAbsent}, ValidAt: node.process.Now()})
+	node.partitions.hotCopies.Put(node.process.Now(), keyspace.HashKey(key), &nearcache.Copy{Entry: keyspace.Entry{Key: key, Kind: keyspace.KindAbsent}, ValidAt: node.process.Now()})
 	f.write(priceKey)
 	f.writeCatalog()
 	f.run(20 * time.Millisecond)
@@ -143,6 +145,7 @@ func TestDiscardDividesAParallelSection(t *testing.T) {
 }
 
 func TestFiltersGrowIntoTheStoreDuringParallelSections(t *testing.T) {
+	testsize.SkipIfShort(t)
 	const keyCount = 200_000
 	f := startFleet(t, 1)
 	f.editPlan = func(plan *MemoryPlan) { plan.FilterBytes = 0 }
@@ -203,6 +206,7 @@ func TestMessageCountsDoNotGrowWithTheWorkerCount(t *testing.T) {
 }
 
 func TestLargeTransferAddsConnectionsAndClosesThem(t *testing.T) {
+	testsize.SkipIfShort(t)
 	const itemCount, valueBytes = 500, 64 << 10
 	f := startFleet(t, 2)
 	f.memoryLimit, f.transferRate = 1<<30, 1<<30

@@ -53,13 +53,14 @@ func (h *writeHandler) acknowledgeWrite(write writelink.Write, reply *wire.Write
 		o.Kind, o.Value = keyspace.KindAbsent, nil
 	}
 	p := h.partitions.locateKey(request.Key)
-	if reply.IsRewritten || reply.IsInvalidation && h.partitions.fills.Find(p.ID, request.Key) == nil {
+	isUnmet := reply.Status == wire.WriteUnmet
+	if isUnmet || reply.IsRewritten || reply.IsInvalidation && h.partitions.fills.Find(p.ID, request.Key) == nil {
 		o.Kind, o.Value = keyspace.KindInvalidated, nil
 	}
 	h.partitions.Install(p, &o, p.RegisterFence(), store.PutSpeculative)
 	writtenKind, value := write.GetWrittenState(reply)
 	h.responder.completeWrite(request, frontend.Result{
-		Status: frontend.StatusOK, Version: reply.Version, Exists: reply.Existed, WrittenKind: writtenKind, Value: value,
+		Status: frontend.StatusOK, Version: reply.Version, Exists: reply.Existed, WrittenKind: writtenKind, Value: value, IsUnmet: isUnmet,
 		Evidence: frontend.Evidence{LogID: h.log.GetID(), WrittenAt: o.WrittenAt, AsOf: o.AsOf, Age: o.GetAge(request.ReceivedAt)},
 	})
 }

@@ -6,7 +6,7 @@ import (
 
 	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/frontend"
-	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/network/routing"
 )
 
 func TestWriteWithoutAcknowledgementIsUnknownAndNotResent(t *testing.T) {
@@ -34,9 +34,9 @@ func TestWriteIsRefusedUnsentWhileOriginIsSilent(t *testing.T) {
 	node := f.nodes["r0-1"]
 	f.blockInput("r0-1")
 	first := node.setPrice()
-	f.run(rpc.BriefStallDuration / 2)
+	f.run(routing.BriefStallDuration / 2)
 	second := node.setPrice()
-	f.run(rpc.BriefStallDuration)
+	f.run(routing.BriefStallDuration)
 	if refused := node.setPrice().expectStatus(frontend.StatusRefused); refused.Reason != fill.ReasonNoOrigin {
 		t.Fatalf("reason = %q, expected %q", refused.Reason, fill.ReasonNoOrigin)
 	}

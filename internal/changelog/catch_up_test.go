@@ -60,6 +60,7 @@ func startClusterWithQueue(t *testing.T) (c *testCluster, stopLoad func()) {
 
 func TestCatchUpKeepsTheLeadersQueueShort(t *testing.T) {
 	testsize.SkipIfShort(t)
+	t.Parallel()
 	c, _ := startClusterWithQueue(t)
 	var consumers []*testConsumer
 	for range 4 {
@@ -109,6 +110,7 @@ func startSlowCatchUp(t *testing.T) *testCluster {
 
 func TestCatchUpGainsOnTheWritesDespiteAConstantDelay(t *testing.T) {
 	testsize.SkipIfShort(t)
+	t.Parallel()
 	c := startSlowCatchUp(t)
 	consumer := c.startConsumer(0)
 	consumer.subscribe(0, listPartitions(1))
@@ -129,6 +131,7 @@ func TestCatchUpGainsOnTheWritesDespiteAConstantDelay(t *testing.T) {
 
 func TestFollowerThatTheQuorumNeedsIsNotPaced(t *testing.T) {
 	testsize.SkipIfShort(t)
+	t.Parallel()
 	for name, test := range map[string]struct {
 		injectFault func(*testCluster)
 		timeout     time.Duration
@@ -147,6 +150,8 @@ func TestFollowerThatTheQuorumNeedsIsNotPaced(t *testing.T) {
 }
 
 func TestIdleLogDoesNotPace(t *testing.T) {
+	testsize.SkipIfShort(t)
+	t.Parallel()
 	c, stopLoad := startClusterWithQueue(t)
 	stopLoad()
 	c.Run(time.Second)
@@ -156,6 +161,8 @@ func TestIdleLogDoesNotPace(t *testing.T) {
 }
 
 func TestStalledLogIsNotIdle(t *testing.T) {
+	testsize.SkipIfShort(t)
+	t.Parallel()
 	c, _ := startClusterWithQueue(t)
 	c.killReplica(1)
 	c.Run(time.Second)

@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"testing"
@@ -43,7 +44,8 @@ type testCluster struct {
 	// isReplaceLogRunning repeats the announcement of replace-log to each replica that starts.
 	isReplaceLogRunning bool
 	// hasSpare makes the last server the spare.
-	hasSpare bool
+	hasSpare            bool
+	lastDirectoryLockID uint64
 }
 
 // duplicator delivers one in five Raft messages a second time, up to 3 s later.
@@ -51,7 +53,7 @@ type duplicator struct{ *Replica }
 
 func (d duplicator) HandleMessage(conn rpc.Conn, message wire.Message) {
 	if original, isRaft := message.(*wire.RaftMessage); isRaft && d.env.Random().IntN(5) == 0 {
-		duplicate := &wire.RaftMessage{LogID: original.LogID, Message: bytes.Clone(original.Message)}
+		duplicate := &wire.RaftMessage{LogID: original.LogID, Message: bytes.Clone(original.Message), Incarnations: original.Incarnations}
 		d.env.After(time.Duration(d.env.Random().Int64N(int64(3*time.Second))), func() { d.Replica.HandleMessage(conn, duplicate) })
 	}
 	d.Replica.HandleMessage(conn, message)
@@ -62,6 +64,10 @@ type testServer struct {
 	disk      *vfs.MemFS
 	process   *rpctest.Process
 	isRunning bool
+	// isSuperseded is set where a process would exit. It keeps running, so that only its peers exclude it.
+	isSuperseded bool
+	// directoryLockID is shared by the processes of this server, which run one at a time.
+	directoryLockID uint64
 	// versionLimit, unless 0, makes the next process that of an earlier release.
 	versionLimit wire.Version
 }
@@ -102,10 +108,19 @@ func (c *testCluster) startAll() {
 
 func (c *testCluster) startReplica(rank int) {
 	server := c.servers[rank]
+	if server.directoryLockID == 0 {
+		c.lastDirectoryLockID++
+		server.directoryLockID = c.lastDirectoryLockID
+	}
 	options := Options{
-		FS: server.disk, Directory: testDirectory, Replicas: c.addresses, ReplicaIndex: rank, HasSpare: c.hasSpare, InitialNodes: 1,
+		DirectoryLockID: server.directoryLockID,
+		FS:              server.disk, Directory: testDirectory, Replicas: c.addresses, ReplicaIndex: rank, HasSpare: c.hasSpare, InitialNodes: 1,
 		GetWallTime: func() time.Time { return time.Unix(1_800_000_000, 0).Add(c.GetElapsed()) },
-		OnFailure:   func(err error) { c.t.Fatalf("replica %d failed: %v", rank, err) },
+		OnFailure: func(err error) {
+			if server.isSuperseded = errors.Is(err, errSuperseded); !server.isSuperseded || c.servers[rank] == server {
+				c.t.Fatalf("replica %d failed: %v", rank, err)
+			}
+		},
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
 			if attribute.Key == slog.TimeKey {
 				return slog.Duration("elapsed", c.GetElapsed())

@@ -43,3 +43,9 @@ func validateReplicaIndex(index, count int) error {
 	}
 	return nil
 }
+
+// GetLogID returns the log that the replica holds, or 0.
+func (r *Replica) GetLogID() keyspace.LogID { return r.storage.LogID }
+
+// HasSeenPlacedNode reports whether a cache node that has a placement map of some log has sent a heartbeat since the replica's start.
+func (r *Replica) HasSeenPlacedNode() bool { return r.hasSeenPlacedNode }

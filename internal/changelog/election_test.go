@@ -20,6 +20,7 @@ func (c *testCluster) setRoundTrip(duration time.Duration) {
 // The proof age includes the 100 ms between queries and the 160 ms that a follower's query takes.
 func TestFailoverKeepsProofsAlive(t *testing.T) {
 	testsize.SkipIfShort(t)
+	t.Parallel()
 	for _, test := range []struct {
 		name        string
 		injectFault func(*testCluster)
@@ -110,6 +111,8 @@ func TestElectionFinishesOnSlowDisks(t *testing.T) {
 }
 
 func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
+	testsize.SkipIfShort(t)
+	t.Parallel()
 	c := startCluster(t, nil)
 	c.origin.startLoad(1)
 	c.setDiskLatency(0, time.Hour)

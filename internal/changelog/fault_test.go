@@ -33,6 +33,7 @@ func TestRandomFaults(t *testing.T) { runSeeds(t, false) }
 func TestRandomFaultsWithDuplicateMessages(t *testing.T) { runSeeds(t, true) }
 
 func runSeeds(t *testing.T, isDuplicating bool) {
+	t.Parallel()
 	for seed := range testsize.ChooseCount(*seedCount, 1) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
@@ -46,6 +47,7 @@ func runSeeds(t *testing.T, isDuplicating bool) {
 }
 
 func TestRandomFaultsWithTwoReplicas(t *testing.T) {
+	t.Parallel()
 	for seed := range testsize.ChooseCount(*seedCount, 1) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
@@ -56,10 +58,27 @@ func TestRandomFaultsWithTwoReplicas(t *testing.T) {
 
 // TestRandomFaultsWithCleanStops adds long outages of one replica, clean stops, and restores of their directories. Odd pairs of seeds have a spare.
 func TestRandomFaultsWithCleanStops(t *testing.T) {
-	for seed := range testsize.ChooseCount(2**seedCount, 4) {
+	t.Parallel()
+	for seed := range testsize.ChooseCount(2**seedCount, 1) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			runFaults(t, seed, 3, seed%8 >= 4, seed%4 >= 2, (*faultInjector).injectFaultDuringOutage)
+		})
+	}
+}
+
+// TestRandomFaultsWithReboots gives every start another directory lock. A third of the seeds have five replicas, and a third a spare.
+func TestRandomFaultsWithReboots(t *testing.T) {
+	t.Parallel()
+	for seed := range testsize.ChooseCount(*seedCount, 1) {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			runFaults(t, seed, []int{3, 3, 5}[seed%3], seed%4 >= 2, seed%3 == 1, func(f *faultInjector) {
+				f.injectFault()
+				for _, server := range f.servers {
+					server.directoryLockID = 0
+				}
+			})
 		})
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // limitedDisk is a file system on which testDirectory holds at most *capacityBytes.
@@ -81,6 +83,7 @@ func TestLogTrimsBeforeDiskFills(t *testing.T) {
 }
 
 func TestReplicasRestartOnFullDisks(t *testing.T) {
+	testsize.SkipIfShort(t)
 	capacityBytes := int64(1 << 30)
 	c, failureCount := startClusterOnLimitedDisks(t, &capacityBytes)
 	stopLoad := c.origin.startLoad(500)

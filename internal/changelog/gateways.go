@@ -13,7 +13,8 @@ import (
 const maxListedGateways = 4096
 
 // gatewayList is soft state from which the status, and so monitoring, finds the
-// gateways. A gateway that stops or dies stays listed for a while, so that it shows as down.
+// gateways. A gateway that stops or dies stays listed for a while, so that it shows as down,
+// unless it has announced that it is leaving.
 type gatewayList struct {
 	// entries is ordered by heartbeatAt.
 	entries []listedGateway
@@ -27,6 +28,10 @@ type listedGateway struct {
 
 func (l *gatewayList) recordHeartbeat(now clock.Instant, heartbeat *wire.GatewayHeartbeat) {
 	sender := &heartbeat.Member
+	if heartbeat.IsLeaving {
+		l.removeMembers([]string{sender.Name})
+		return
+	}
 	member := status.Member{Name: sender.Name, Role: pki.RoleGateway, Region: sender.Region, HTTPAddr: sender.HTTPAddr}
 	index := slices.IndexFunc(l.entries, func(entry listedGateway) bool { return entry.HTTPAddr == member.HTTPAddr })
 	if index < 0 && heartbeat.IsStopping {

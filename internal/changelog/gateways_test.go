@@ -36,3 +36,16 @@ func TestStoppedGatewayIsListedUntilItIsReplacedOrRemoved(t *testing.T) {
 	list.removeMembers([]string{"far"})
 	expectAddresses("a:2 c:1")
 }
+
+func TestLeavingGatewayIsNotListed(t *testing.T) {
+	var list gatewayList
+	staying, leaving := wire.Member{Name: "a", Region: "r0", HTTPAddr: "a:1"}, wire.Member{Name: "b", Region: "r0", HTTPAddr: "b:1"}
+	for _, heartbeat := range []wire.GatewayHeartbeat{
+		{Member: staying}, {Member: leaving}, {Member: leaving, IsLeaving: true}, {Member: leaving, IsLeaving: true, IsStopping: true},
+	} {
+		list.recordHeartbeat(0, &heartbeat)
+	}
+	if members := list.listMembers(0); len(members) != 1 || members[0].Name != staying.Name {
+		t.Errorf("members = %v, expected only %s", members, staying.Name)
+	}
+}

@@ -3,9 +3,12 @@ package changelog
 import (
 	"testing"
 	"time"
+
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func TestHeadsContinueWithTwoSlowDisks(t *testing.T) {
+	testsize.SkipIfShort(t)
 	for name, latencies := range map[string][3]time.Duration{
 		"leader and last":            {5 * time.Second, 0, 5 * time.Second},
 		"leader and next":            {2300 * time.Millisecond, 2300 * time.Millisecond, 0},
@@ -47,6 +50,7 @@ func TestLeadershipReturnsAfterIdleDiskRecovers(t *testing.T) {
 }
 
 func TestLaggingReplicaIsNeitherReadyNorSuccessor(t *testing.T) {
+	testsize.SkipIfShort(t)
 	c := startCluster(t, nil)
 	c.Run(3 * time.Second)
 	c.setIsolated(1, true)

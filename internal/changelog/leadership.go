@@ -69,10 +69,6 @@ func (r *raftDriver) repairMembership() {
 	if r.storage.Applied.Index < r.leadership.membershipIndex {
 		return
 	}
-	if changeType, id := r.findSurplusMember(); id != 0 {
-		r.proposeConfChange(changeType, id)
-		return
-	}
 	for _, p := range r.peers {
 		if !p.isResponsive() || !p.status.IsVerified || p.status.LogID != r.storage.LogID {
 			continue

@@ -58,6 +58,12 @@ func TestReplicaMovesToAnotherHostAndTheOldOneIsNotHeard(t *testing.T) {
 	if c.RunUntil(5*time.Second, isOldHeard) || oldServer.node != nil || newServer.CheckReady() != nil {
 		t.Fatalf("the old host was heard or verified, or the new one is not ready: %v", newServer.CheckReady())
 	}
+
+	// With a higher incarnation than the new host's, only its address excludes the old one.
+	oldServer.process.Do(func() { oldServer.claimIncarnation(newServer.getIncarnation()) })
+	if c.RunUntil(5*time.Second, isOldHeard) || oldServer.node != nil || newServer.CheckReady() != nil {
+		t.Fatalf("the old host's higher incarnation was accepted, or the new host is not ready: %v", newServer.CheckReady())
+	}
 }
 
 // moveLastReplica replaces the stopped replica 2 with an empty one on another host.

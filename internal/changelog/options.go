@@ -21,6 +21,9 @@ type Options struct {
 	// FS and Directory hold the replica's files. Both are required.
 	FS        vfs.FS
 	Directory string
+	// DirectoryLockID identifies a lock that the process holds until its exit, so that two
+	// processes with the same ID never run at once. The default matches no other process.
+	DirectoryLockID uint64
 	// Replicas lists all replicas in order of preference for leadership. The
 	// order is the same everywhere, and ReplicaIndex selects this replica.
 	Replicas     []rpc.Address
@@ -31,8 +34,8 @@ type Options struct {
 	Shard keyspace.Shard
 	// GetWallTime dates stored entries, so that their age survives a restart. It is required.
 	GetWallTime func() time.Time
-	// OnFailure runs in a turn after a failed write. The replica acknowledges
-	// nothing afterwards, and the process should exit. It is required.
+	// OnFailure runs in a turn after a failed write, or once another process has superseded this one.
+	// The process should then exit. It is required.
 	OnFailure func(error)
 
 	// Retention is the age at which records are trimmed. The default is 15 minutes.

@@ -30,6 +30,10 @@ type peer struct {
 
 	// status is the last one received, or nil.
 	status *wire.ReplicaStatus
+	// hasRefusedClaim is set if a later status came from a replaced host, under an unknown incarnation.
+	hasRefusedClaim bool
+	// highestClaim is the highest incarnation that the peer has reported as its own.
+	highestClaim wire.Incarnation
 	// version is that of the connection of the last status, or 0.
 	version     wire.Version
 	silentTicks int
@@ -100,7 +104,7 @@ func (r *raftDriver) sendRaftMessage(message *raftpb.Message) {
 	}
 	// A leader that can send but not receive would hold off an election until its quorum check.
 	isMuted := r.isServingLeader() && !r.hasResponsiveQuorum()
-	isSent := !isMuted && sendIfWritable(link, &wire.RaftMessage{LogID: r.storage.LogID, Message: r.buffer})
+	isSent := !isMuted && sendIfWritable(link, &wire.RaftMessage{LogID: r.storage.LogID, Message: r.buffer, Incarnations: r.incarnations.known})
 	switch {
 	case message.GetType() == raftpb.MsgSnap && isSent:
 		r.node.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
@@ -112,9 +116,6 @@ func (r *raftDriver) sendRaftMessage(message *raftpb.Message) {
 }
 
 func (r *raftDriver) broadcastStatus() {
-	if r.checkWitnessAddress() != nil {
-		return // With this status, a moved copy of the witness's directory would form a quorum with the third voter.
-	}
 	last := r.storage.GetLastPosition()
 	status := &wire.ReplicaStatus{
 		ReplicaIndex: r.options.ReplicaIndex, ReplicaCount: r.options.countRegularReplicas(), RunID: r.recovery.runID,
@@ -127,8 +128,11 @@ func (r *raftDriver) broadcastStatus() {
 		HasOrigin: r.origin.isSteady(), HasSlowWrites: r.hasSlowWrites(),
 		SpareHostPort: r.getSpareHostPort(), RequiredRanks: uint64(r.getRequiredRanks()),
 		WitnessOffer: r.witness.offer, IsStopped: r.stop != nil, StopID: r.getStopID(), Witnessed: r.witness.WitnessedStop,
+		DirectoryLockID: r.options.DirectoryLockID, EndedStopID: r.recovery.endedStopID,
+		Incarnations: r.incarnations.known, UnsavedRanks: uint64(r.getUnsavedRanks()),
 	}
 	for _, p := range r.peers {
+		status.IsAwaitingWitness = r.isAwaitingWitness(p.rank)
 		// An earlier release would count the status of a witness.
 		if p.controlLink.GetVersion() >= wire.Version4 || !isHoldingStop(status.Witnessed, p.rank) {
 			sendIfWritable(p.controlLink, status)
@@ -145,6 +149,13 @@ func (r *raftDriver) handleStatus(conn rpc.Conn, status *wire.ReplicaStatus) err
 	// A replaced host would report a position that misses its replacement's acknowledgements (I8).
 	if expected := r.options.Replicas[p.rank].HostPort; status.HostPort != expected {
 		return fmt.Errorf("replica %d runs at %q, expected %q: stop the replaced one, or run lodestar replace-log", p.rank, status.HostPort, expected)
+	}
+	if p.hasRefusedClaim = r.isClaimOfReplacedHost(status); p.hasRefusedClaim {
+		return nil
+	}
+	// Before a peer has fenced this replica's former process, its position may miss that one's acknowledgements.
+	if !r.acceptIncarnations(p, status.LogID, status.Incarnations) || r.isStarting() && !r.isAcknowledgedBy(status, r.options.ReplicaIndex) {
+		return nil
 	}
 	// A learner's entries count towards no commit, and it could not be elected to spread them.
 	var position storage.LogPosition
@@ -164,11 +175,12 @@ func (r *raftDriver) handleStatus(conn rpc.Conn, status *wire.ReplicaStatus) err
 	if !status.IsLeader && (status.Term >= r.storage.CurrentTerm || !status.IsVerified) {
 		r.suspectLeader(p.rank)
 	}
-	if !status.IsVerified && r.isServingLeader() {
+	if !status.IsVerified && r.isServingLeader() && r.isFormerProcessFenced(p) {
 		r.confirmLeadership(p, status.RunID)
 	}
 	r.updateWitness(p)
 	r.verifyByWitness(p)
+	r.checkWitnessStatus(p)
 	r.advanceStop()
 	r.advanceRecovery()
 	return nil

@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"cmp"
 	"fmt"
 
 	"example.com/lodestar/internal/changelog/storage"
@@ -24,12 +25,16 @@ func (r *Replica) handlePublish(c *client, publish *wire.Publish) error {
 	}
 	r.recordOriginContact(c)
 	isAcceptable := r.isServingLeader() && publish.First.LogID == r.storage.LogID && publish.Epoch == r.storage.Applied.Origin.Epoch &&
-		publish.First.Index <= r.leadership.proposedHead+1 && max(r.storage.UnappliedBytes, r.storage.Writer.GetPendingBytes()) < maxQueueBytes
+		cmp.Or(publish.Commit.First, publish.First.Index) <= r.leadership.proposedHead+1 && c.continuesCommit(publish) &&
+		max(r.storage.UnappliedBytes, r.storage.Writer.GetPendingBytes()) < maxQueueBytes
 	if publish.Count == 0 || !isAcceptable {
 		r.sendPublishState(c, publish.Count > 0)
 		return nil
 	}
 	commands, err := splitPublish(publish)
+	if err == nil && !publish.Commit.IsZero() {
+		return r.addCommitParts(c, publish, commands)
+	}
 	for _, next := range commands {
 		if last := next.GetLastRecord(); last > r.leadership.proposedHead {
 			r.leadership.proposedHead = last

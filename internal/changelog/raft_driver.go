@@ -42,11 +42,13 @@ type raftDriver struct {
 	// voterID is the replica's member ID while it is a voter, and durableVoterID once its disk says so.
 	voterID, durableVoterID storage.MemberID
 
-	recovery   recovery
-	election   election
-	leadership leadership
-	origin     originContact
-	witness    witnessState
+	recovery     recovery
+	incarnations incarnations
+	election     election
+	leadership   leadership
+	origin       originContact
+	roster       originRoster
+	witness      witnessState
 	// stop is nil unless the replica has left Raft for its exit.
 	stop *ownStop
 }
@@ -60,7 +62,7 @@ type driverListener interface {
 }
 
 // Close releases the open files. Call it after the Env has stopped.
-func (r *raftDriver) Close() error { return r.storage.Writer.Close() }
+func (r *raftDriver) Close() error { return errors.Join(r.saveEndedStop(), r.storage.Writer.Close()) }
 
 // CheckReady returns nil if the replica is a voter, or the spare, that keeps up with a leader.
 func (r *raftDriver) CheckReady() error {
@@ -70,9 +72,9 @@ func (r *raftDriver) CheckReady() error {
 	case r.storage.LogID == 0:
 		return errors.New("the directory holds no log; waiting to join an existing one")
 	case !r.recovery.isVerified() && r.findReplacedPeer() != nil:
-		return fmt.Errorf("the replica at %s was replaced by one at another address: correct log.replicas, or start it on an empty directory and run lodestar replace-log", r.findReplacedPeer().status.HostPort)
-	case r.checkWitnessAddress() != nil:
-		return r.checkWitnessAddress()
+		return fmt.Errorf("the replica at %s was replaced by one at another address: correct log.replicas, or start it on an empty directory and run lodestar replace-log", r.options.Replicas[r.findReplacedPeer().rank].HostPort)
+	case r.recovery.stopRecord != nil:
+		return r.describeAwaitedWitness()
 	case r.findBlockingPeer() != nil:
 		return errors.New("the other replica has lost its disk: run lodestar replace-log with its name")
 	case !r.recovery.isVerified():
@@ -123,6 +125,7 @@ func (r *raftDriver) handleTick() {
 }
 
 func (r *raftDriver) performMaintenance() {
+	r.expireStopRecord()
 	r.advanceStop()
 	r.broadcastStatus()
 	r.listener.requestDelivery()
@@ -133,6 +136,7 @@ func (r *raftDriver) performMaintenance() {
 		r.handOverLeadership()
 	} else if r.isServingLeader() {
 		r.tickController()
+		r.removeSurplusMember()
 		r.repairMembership()
 		r.transferLeadership()
 		r.scheduleFlush()
@@ -140,6 +144,7 @@ func (r *raftDriver) performMaintenance() {
 }
 
 func (r *raftDriver) trimLog() {
+	r.storage.NeededAfter = r.roster.findNeededPosition(r.storage.Base.Head, &r.storage.Applied.Origin)
 	r.storage.TrimExpiredEntries()
 	r.scheduleFlush()
 }
@@ -167,8 +172,8 @@ func (r *raftDriver) tickController() {
 
 // propose queues next, so that the proposals of a turn share one message per follower.
 func (r *raftDriver) propose(next storage.Command) {
-	const maxHeaderBytes = 48
-	data := wire.Append(make([]byte, 0, maxHeaderBytes+len(next.Payload)), &next)
+	const maxHeaderBytes = 80
+	data := wire.Append(make([]byte, 0, maxHeaderBytes+len(next.Payload)+len(next.Supplement)), &next)
 	r.leadership.proposals = append(r.leadership.proposals, &raftpb.Entry{Data: data})
 	r.scheduleFlush()
 }

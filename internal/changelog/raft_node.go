@@ -73,6 +73,7 @@ func (r *raftDriver) flush() {
 		r.trackPromotion()
 		r.observeLeader()
 		r.updateLeadership()
+		r.removeSurplusMember()
 		r.advanceRecovery()
 		r.heads.answerQueries()
 	}
@@ -167,14 +168,15 @@ func (r *raftDriver) handleRaftMessage(conn rpc.Conn, envelope *wire.RaftMessage
 	if err := proto.Unmarshal(envelope.Message, message); err != nil {
 		return fmt.Errorf("decode Raft message: %w", err)
 	}
-	if storage.MemberID(message.GetTo()) != r.storage.MemberID {
+	sender := r.findPeer(storage.MemberID(message.GetFrom()).GetRank())
+	if storage.MemberID(message.GetTo()) != r.storage.MemberID || sender != nil && !r.acceptIncarnations(sender, envelope.LogID, envelope.Incarnations) {
 		return nil
 	}
 	r.endWitnessedStop(storage.MemberID(message.GetFrom()).GetRank())
 	switch message.GetType() {
 	case raftpb.MsgApp:
-		if p := r.findPeer(storage.MemberID(message.GetFrom()).GetRank()); p != nil {
-			p.entryConn = conn
+		if sender != nil {
+			sender.entryConn = conn
 		}
 	case raftpb.MsgHeartbeat:
 		if !r.checkAcknowledgedEntries(message) {

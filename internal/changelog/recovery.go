@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/lodestar/internal/changelog/storage"
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 )
 
@@ -31,12 +32,15 @@ const (
 type recovery struct {
 	phase recoveryPhase
 	// runID tells this run's confirmations and reads from those of earlier runs.
-	runID uint64
+	runID     uint64
+	startedAt clock.Instant
+	// endedStopID is that of a stop whose witness was an earlier run that has exited, or 0.
+	endedStopID uint64
 	// confirmedPosition is the leader's last position in a Confirmation, that of a witnessed stop, or nil.
 	confirmedPosition *storage.LogPosition
 	// isListAnnounced is true once the operator has confirmed Options.Replicas in this run (SetLogReplicas).
 	isListAnnounced bool
-	// stopRecord is that of the previous run, or nil. It is nil once this run is verified.
+	// stopRecord is that of the previous run, or nil. It is nil once this run is verified, or no witness can hold that stop.
 	stopRecord *storage.StopRecord
 }
 
@@ -55,7 +59,7 @@ func (r *raftDriver) getRequiredPosition() (required storage.LogPosition, isKnow
 			required = p.leastPosition
 		}
 	}
-	isKnown = r.hasHeardAllVoters() && r.doPeersShareList() && r.findReplacedPeer() == nil && r.checkWitnessAddress() == nil
+	isKnown = r.hasHeardAllVoters() && r.doPeersShareList() && r.findReplacedPeer() == nil && r.recovery.stopRecord == nil
 	if confirmed != nil && (!isKnown || confirmed.Compare(required) < 0) {
 		return *confirmed, true
 	}
@@ -74,7 +78,7 @@ func (r *raftDriver) hasHeardAllVoters() bool {
 	heard := rankSet(1) << r.options.ReplicaIndex
 	sameLog, needsSpare := heard, ranks&^r.getRegularRanks() != 0
 	for _, p := range r.peers {
-		if p.status == nil || isHoldingStop(p.status.Witnessed, r.options.ReplicaIndex) || needsSpare && p.status.SpareHostPort != r.getSpareHostPort() {
+		if p.status == nil || p.status.IsAwaitingWitness || isHoldingStop(p.status.Witnessed, r.options.ReplicaIndex) || needsSpare && p.status.SpareHostPort != r.getSpareHostPort() {
 			continue
 		}
 		if heard |= 1 << p.rank; p.status.LogID == r.storage.LogID {
@@ -153,6 +157,7 @@ func (r *raftDriver) handleConfirmation(confirmation *wire.Confirmation) error {
 		r.storage.Identity = storage.Identity{LogID: confirmation.LogID, PartitionCount: confirmation.PartitionCount}
 		r.storage.CurrentTerm, r.storage.Vote = 0, 0
 		r.storage.ResetTo(storage.AppliedState{Members: make(storage.Membership, r.options.countRegularReplicas())})
+		r.discardIncarnationsOfFormerLog()
 		r.replaceMemberID("the directory does not hold the leader's log")
 		for _, p := range r.peers {
 			p.status = nil // its position was judged against another log

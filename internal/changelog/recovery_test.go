@@ -9,12 +9,14 @@ import (
 
 	"example.com/lodestar/internal/changelog/storage"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // useSmallFiles makes a few thousand records span many segments, mostly outside the tail.
 func useSmallFiles(options *Options) { options.RetentionBytes, options.TailBytes = 2<<20, 16<<10 }
 
 func TestReplicaRejoinsUnderNewMemberID(t *testing.T) {
+	testsize.SkipIfShort(t)
 	damages := map[string]func(c *testCluster, rank int, old *vfs.MemFS) *vfs.MemFS{
 		"empty":       func(*testCluster, int, *vfs.MemFS) *vfs.MemFS { return vfs.NewCrashableMem() },
 		"old":         func(_ *testCluster, _ int, old *vfs.MemFS) *vfs.MemFS { return old },

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"example.com/lodestar/internal/changelog/storage"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/network/rpc"
 )
 
@@ -20,7 +21,7 @@ func (r *raftDriver) SetLogReplicas(addresses []rpc.Address) error {
 	r.options.Replicas = slices.Clone(addresses)
 	r.recovery.isListAnnounced = true
 	for _, p := range r.peers {
-		if previous[p.rank].HostPort != addresses[p.rank].HostPort {
+		if p.hasRefusedClaim = false; previous[p.rank].HostPort != addresses[p.rank].HostPort {
 			p.version = 0
 			p.status = nil // It came from the replaced host.
 		}
@@ -47,16 +48,28 @@ func (r *raftDriver) doPeersShareList() bool {
 	return !slices.ContainsFunc(r.peers, func(p *peer) bool { return p.status != nil && p.status.ReplicaList != list })
 }
 
-// findReplacedPeer returns a peer that is a former member at a former address, by
-// this replica's own disk, or nil. That shows a replaced host even if every config
-// file is old. Such a peer lacks its replacement's acknowledgements (I8). A peer
+// isFromReplacedHost reports whether the sender of status is a former member at a former address, by
+// this replica's own disk. That shows a replaced host even if every config file is old. A sender
 // that is no voter of this log may instead be a new host, which only the operator knows.
+func (r *raftDriver) isFromReplacedHost(status *wire.ReplicaStatus) bool {
+	if r.recovery.isListAnnounced && (status.LogID != r.storage.LogID || !status.IsVoter) {
+		return false
+	}
+	current := r.storage.Applied.GetMember(status.ReplicaIndex).ID
+	return current != storage.MemberID(status.MemberID) && current.HasJoinedElsewhere(status.HostPort)
+}
+
+// isClaimOfReplacedHost reports whether status has an incarnation that must not spread: the
+// replacement would hear of it, and exit as superseded. Only a leader can admit such a host again.
+func (r *raftDriver) isClaimOfReplacedHost(status *wire.ReplicaStatus) bool {
+	rank := status.ReplicaIndex
+	return rank < len(status.Incarnations) && status.Incarnations[rank] > r.incarnations.known[rank] && r.isFromReplacedHost(status) && !r.isServingLeader()
+}
+
+// findReplacedPeer returns nil, or a peer that lacks its replacement's acknowledgements (I8).
 func (r *raftDriver) findReplacedPeer() *peer {
 	for _, p := range r.peers {
-		if p.status == nil || r.recovery.isListAnnounced && (p.status.LogID != r.storage.LogID || !p.status.IsVoter) {
-			continue
-		}
-		if current := r.storage.Applied.GetMember(p.rank).ID; current != storage.MemberID(p.status.MemberID) && current.HasJoinedElsewhere(p.status.HostPort) {
+		if p.hasRefusedClaim || p.status != nil && r.isFromReplacedHost(p.status) {
 			return p
 		}
 	}

@@ -57,3 +57,30 @@ func TestAnnouncedEmptyHostRestoresLogWithoutLeader(t *testing.T) {
 	c.waitUntilReady()
 	c.checkAllRecords()
 }
+
+// Replica 1 has an old config file, so the replaced host hears from it. The harness fails if the replacement is superseded.
+func TestReplacedHostDoesNotSupersedeItsReplacement(t *testing.T) {
+	for name, isErased := range map[string]bool{"old disk": false, "empty disk": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, nil)
+			c.publishRecords(10)
+			c.killReplica(2)
+			oldServer, oldAddresses := c.servers[2], c.addresses
+			newServer, newAddresses := c.moveLastReplica()
+			if c.publishRecords(10); isErased {
+				oldServer = &testServer{disk: vfs.NewCrashableMem()}
+			}
+
+			c.servers[2], c.addresses = oldServer, oldAddresses
+			c.startReplica(2)
+			c.restartReplica(1, nil)
+			c.servers[2], c.addresses = newServer, newAddresses
+			c.Run(5 * time.Second)
+			c.publishRecords(10)
+
+			c.restartReplica(1, nil)
+			c.waitUntilReady()
+			c.checkAllRecords()
+		})
+	}
+}

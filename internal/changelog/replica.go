@@ -8,6 +8,7 @@
 package changelog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -44,6 +45,8 @@ type Replica struct {
 	gateways     gatewayList
 	// knownBudget lets an origin on a restored directory recover a lower budget.
 	knownBudget wire.BudgetState
+	// hasSeenPlacedNode keeps lodestar bootstrap from taking an empty replica for that of a new fleet (I11).
+	hasSeenPlacedNode bool
 }
 
 // client is the state of one connection from the origin or a cache node.
@@ -57,9 +60,20 @@ type client struct {
 	// originRunID is from the last EpochQuery, and originHeardAt is the arrival of that or of a Publish.
 	originRunID   uint64
 	originHeardAt clock.Instant
+	// originSentAt and originName are from the last EpochQuery too.
+	originSentAt int64
+	originName   string
+	// commitParts holds the start of a replicated commit, of commitBytes, until its last record arrives.
+	commitParts []storage.Command
+	commitBytes int
+	// commitQuery is nil unless a standby waits for commits.
+	commitQuery *wire.CommitQuery
 
 	reportedMapEpoch, sentMapEpoch uint64
 }
+
+// isOriginReplica is false for an origin without standbys.
+func (c *client) isOriginReplica() bool { return c.originName != "" }
 
 // NewReplica recovers the replica's directory and starts it. It must be called
 // in a turn of env, which it blocks while it reads the directory.
@@ -78,8 +92,11 @@ func NewReplica(env rpc.Env, options Options) (*Replica, error) {
 	r := &Replica{clients: map[rpc.Conn]*client{}}
 	r.raftDriver = &raftDriver{
 		env: env, options: options, metrics: newMetrics(options.Registerer), storage: log,
-		heads: newHeadService(env, log, r), listener: r, recovery: recovery{runID: env.Random().Uint64(), stopRecord: stopRecord},
+		heads: newHeadService(env, log, r), listener: r,
+		recovery: recovery{runID: env.Random().Uint64(), startedAt: env.Now(), stopRecord: stopRecord, endedStopID: log.ReadEndedStop()},
 	}
+	r.options.DirectoryLockID = cmp.Or(options.DirectoryLockID, r.recovery.runID|1)
+	r.loadIncarnations()
 	r.witness.offer = r.drawStopID()
 	r.delivery = &delivery{env: env, storage: log, metrics: &r.metrics, hasVerifiedLog: r.hasVerifiedLog, rejectConnection: r.rejectConnection}
 	r.delivery.frames = rpc.NewPacer(env, deliveryInterval, r.delivery.deliverToAll)
@@ -92,7 +109,12 @@ func NewReplica(env rpc.Env, options Options) (*Replica, error) {
 		}
 	}
 	rpc.Repeat(env, flow.SampleInterval, func() { r.sampleCatchUp(r.delivery.getQueueShare()) })
-	rpc.Repeat(env, tickInterval, r.handleTick)
+	r.roster.holder.silentTicks = -redialTicks
+	rpc.Repeat(env, tickInterval, func() {
+		r.handleTick()
+		r.roster.handleTick()
+		r.announceVacancy()
+	})
 	rpc.Repeat(env, maintenanceInterval, r.performMaintenance)
 	rpc.Repeat(env, trimInterval, r.trimLog)
 	r.trimLog()
@@ -114,6 +136,10 @@ func (r *Replica) HandleMessage(conn rpc.Conn, message wire.Message) {
 		r.handleEpochQuery(r.getClient(conn), message)
 	case *wire.EpochClaim:
 		r.handleEpochClaim(r.getClient(conn), message)
+	case *wire.CommitQuery:
+		c := r.getClient(conn)
+		c.commitQuery = message
+		r.answerCommitQuery(c)
 	case *wire.ProgressReply:
 		r.heads.handleProgressReply(message)
 	case *wire.BudgetState:
@@ -125,6 +151,7 @@ func (r *Replica) HandleMessage(conn rpc.Conn, message wire.Message) {
 	case *wire.Publish:
 		err = r.handlePublish(r.getClient(conn), message)
 	case *wire.Heartbeat:
+		r.hasSeenPlacedNode = r.hasSeenPlacedNode || message.MapEpoch > 0
 		r.handleHeartbeat(r.getClient(conn), message)
 	case *wire.GatewayHeartbeat:
 		r.gateways.recordHeartbeat(r.env.Now(), message)
@@ -162,6 +189,7 @@ func (r *Replica) HandleClose(conn rpc.Conn, _ error) {
 		return
 	}
 	delete(r.clients, conn)
+	r.roster.recordClose(closed.originName, r.isHolder(closed))
 	r.delivery.endSubscription(closed)
 	isClosed := func(c *client) bool { return c == closed }
 	r.publishers = slices.DeleteFunc(r.publishers, isClosed)
@@ -189,6 +217,7 @@ func (r *Replica) getOffset(index keyspace.Index) keyspace.Offset {
 func (r *Replica) handleBlockLoad() {
 	r.requestDelivery()
 	r.delivery.resumeSubscriptions()
+	r.answerCommitQueries()
 	r.resumeReplication()
 	r.scheduleFlush()
 }
@@ -225,5 +254,6 @@ func (r *Replica) announceAppliedState() {
 			r.sendPlacement(c)
 		}
 	}
+	r.answerCommitQueries()
 	r.updateGauges()
 }

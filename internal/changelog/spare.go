@@ -67,6 +67,17 @@ func (r *raftDriver) findDeadPeer() *peer {
 	return nil
 }
 
+// removeSurplusMember runs in every flush, so a demotion precedes each record that follows the
+// promotion's commit. Between the two, a quorum needs every live voter, and a restart would stop the log.
+func (r *raftDriver) removeSurplusMember() {
+	if !r.isServingLeader() || r.isDraining || r.storage.Applied.Index < r.leadership.membershipIndex {
+		return
+	}
+	if changeType, id := r.findSurplusMember(); id != 0 {
+		r.proposeConfChange(changeType, id)
+	}
+}
+
 // findSurplusMember returns the change that ends an exchange of votes, or that removes a spare
 // which is no longer configured. id is 0 if there is none.
 func (r *raftDriver) findSurplusMember() (_ raftpb.ConfChangeType, id storage.MemberID) {

@@ -9,6 +9,7 @@ import (
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 const spareRank = 3
@@ -46,6 +47,7 @@ func (c *testCluster) replaceWithSpare(rank int) {
 }
 
 func TestSpareVotesInPlaceOfADeadReplica(t *testing.T) {
+	testsize.SkipIfShort(t)
 	for first := range 3 {
 		for _, second := range []int{(first + 1) % 3, (first + 2) % 3, spareRank} {
 			t.Run(fmt.Sprintf("replicas %d and %d die", first, second), func(t *testing.T) {
@@ -172,5 +174,24 @@ func TestSpareIsAddedAndRemovedByRollingRestarts(t *testing.T) {
 	c.hasSpare, c.addresses, c.servers = false, c.addresses[:3], c.servers[:3]
 	if restartAll(); c.servers[1].storage.Applied.Spare.ID != 0 {
 		t.Fatal("the spare is a member, expected its removal")
+	}
+}
+
+// Until the dead replica's demotion, a quorum is three of four voters, so one restart would stop the log.
+func TestReplicaRestartsRightAfterTheSparesPromotion(t *testing.T) {
+	for first := range 3 {
+		for _, second := range []int{(first + 1) % 3, (first + 2) % 3, spareRank} {
+			t.Run(fmt.Sprintf("replica %d dies and %d restarts", first, second), func(t *testing.T) {
+				c := startClusterWithSpare(t, nil)
+				c.GetDelay = func(_, _ rpc.Address) time.Duration { return time.Millisecond }
+				c.killReplica(first)
+				c.waitUntil("the spare votes", 7*time.Second, c.servers[spareRank].isVoter)
+				c.publishRecords(1)
+				c.Run(10 * time.Millisecond)
+				c.restartReplica(second, nil)
+				c.waitUntil("the restarted replica is ready", 5*time.Second, func() bool { return c.servers[second].CheckReady() == nil })
+				c.publishRecords(10)
+			})
+		}
 	}
 }

@@ -2,8 +2,10 @@ package changelog
 
 import (
 	"fmt"
+	"time"
 
 	"example.com/lodestar/internal/changelog/storage"
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 )
 
@@ -16,6 +18,17 @@ import (
 //
 // The run that gets the stop therefore knows that the record of that stop covers all its promises, however old its
 // other files are. journal/decisions/log-redundancy.md has the histories that each rule excludes.
+//
+// Another process at the witness's address does not show that the witness has ended. It may be hung or cut off, and
+// would later form a second quorum with the stopped replica, or with a restored copy. So until that replica has
+// confirmation that the stop is no longer held, it helps no successor of the witness to recover, nor accepts one's help.
+
+const (
+	// stopLifetime is how long a witness holds a stop. It must cover a reboot of the stopped replica's machine.
+	stopLifetime = 5 * time.Minute
+	// stopExpiryDelay is the wait for a witness that is never heard again. It allows that one's clock to be 5% slow, and this one's 4% fast.
+	stopExpiryDelay = stopLifetime * 11 / 10
+)
 
 // ownStop is the state of a replica that has left Raft for its exit.
 type ownStop struct {
@@ -30,7 +43,9 @@ type witnessState struct {
 	// offer is the ID of the next stop. It is used once, so that a delayed request cannot revive a stop that has ended.
 	offer uint64
 	wire.WitnessedStop
-	stoppedRunID uint64
+	// lastStopID is that of the last stop that this run has accepted, or 0.
+	lastStopID, stoppedRunID uint64
+	acceptedAt               clock.Instant
 }
 
 func (r *raftDriver) drawStopID() uint64 { return r.env.Random().Uint64() | 1 }
@@ -59,7 +74,7 @@ func (r *raftDriver) findWitness() (witness *peer) {
 			witness = p
 		}
 	}
-	if witness == nil || witness.status.WitnessOffer == 0 || !witness.status.IsCaughtUp ||
+	if witness == nil || witness.version < wire.Version5 || !witness.status.IsCaughtUp ||
 		storage.MemberID(witness.status.MemberID) != r.storage.Applied.GetMember(witness.rank).ID {
 		return nil
 	}
@@ -87,7 +102,7 @@ func (r *raftDriver) advanceStop() {
 func (r *raftDriver) leaveRaft(witness *peer) {
 	r.options.Logger.Info("a voter is down; making the other one the witness of this stop", "replica_index", witness.rank)
 	r.stop = &ownStop{witness: witness, record: storage.StopRecord{
-		ID: witness.status.WitnessOffer, WitnessRank: witness.rank, WitnessHostPort: witness.status.HostPort,
+		ID: witness.status.WitnessOffer, WitnessRank: witness.rank, WitnessHostPort: witness.status.HostPort, WitnessLockID: witness.status.DirectoryLockID,
 		Identity: r.storage.Identity, Term: r.storage.CurrentTerm, Position: r.storage.GetLastPosition(),
 	}}
 	r.recovery.phase, r.leadership = phaseUnverified, leadership{}
@@ -112,7 +127,12 @@ func (r *raftDriver) updateWitness(p *peer) {
 	w, status := &r.witness, p.status
 	switch {
 	case status.IsStopped && status.StopID == w.offer && r.hasThreeVoters() && rankSet(status.RequiredRanks) == r.getRequiredRanks():
-		*w = witnessState{offer: r.drawStopID(), WitnessedStop: wire.WitnessedStop{ID: status.StopID, ReplicaIndex: p.rank}, stoppedRunID: status.RunID}
+		*w = witnessState{
+			offer: r.drawStopID(), WitnessedStop: wire.WitnessedStop{ID: status.StopID, ReplicaIndex: p.rank},
+			lastStopID: status.StopID, stoppedRunID: status.RunID, acceptedAt: r.env.Now(),
+		}
+	case w.ID != 0 && w.NextRunID == 0 && r.env.Now().Sub(w.acceptedAt) >= stopLifetime:
+		w.WitnessedStop = wire.WitnessedStop{}
 	case w.ID == 0 || w.ReplicaIndex != p.rank || status.RunID == w.stoppedRunID || status.RunID == w.NextRunID:
 		return
 	case w.NextRunID == 0 && status.StopID == w.ID:
@@ -146,13 +166,56 @@ func (r *raftDriver) verifyByWitness(p *peer) {
 	r.finishVerification(record.Term)
 }
 
-// checkWitnessAddress fails if the witness of the last stop was replaced since. Its former host may resume with
-// that stop, and would give it to a restored copy of this directory, whatever the other replicas have committed by then.
-func (r *raftDriver) checkWitnessAddress() error {
+// isAwaitingWitness reports whether a run at rank may hold the stop of this run or of the previous one.
+func (r *raftDriver) isAwaitingWitness(rank int) bool {
 	record := r.recovery.stopRecord
-	if record == nil || record.WitnessRank < len(r.options.Replicas) && r.options.Replicas[record.WitnessRank].HostPort == record.WitnessHostPort {
+	if r.stop != nil {
+		record = &r.stop.record
+	}
+	return record != nil && record.WitnessRank == rank
+}
+
+// checkWitnessStatus discards the stop record if the status of p proves that no run holds that stop.
+func (r *raftDriver) checkWitnessStatus(p *peer) {
+	record := r.recovery.stopRecord
+	if record == nil || record.WitnessRank != p.rank || isHoldingStop(p.status.Witnessed, r.options.ReplicaIndex) {
+		return
+	}
+	switch {
+	case p.status.EndedStopID == record.ID:
+		r.discardStopRecord("the witness has exited")
+	case record.WitnessLockID != 0 && p.status.DirectoryLockID == record.WitnessLockID:
+		r.discardStopRecord("the holder of the witness's directory lock does not hold the stop")
+	case record.WitnessLockID == 0 && p.status.HostPort == record.WitnessHostPort:
+		r.discardStopRecord("the record is of an earlier release, whose witness leaves no record of its end")
+	}
+}
+
+// expireStopRecord counts from the start of this run, which followed the witness's acceptance of the stop.
+func (r *raftDriver) expireStopRecord() {
+	if record := r.recovery.stopRecord; record != nil && record.WitnessLockID != 0 && r.env.Now().Sub(r.recovery.startedAt) >= stopExpiryDelay {
+		r.discardStopRecord("the stop has expired at its witness")
+		r.advanceRecovery()
+	}
+}
+
+func (r *raftDriver) discardStopRecord(reason string) {
+	r.options.Logger.Info("no witness can confirm the last stop; waiting for every other replica", "reason", reason)
+	r.recovery.stopRecord = nil
+	r.storage.RemoveStopRecord()
+	r.broadcastStatus()
+}
+
+// saveEndedStop must follow the last message of this run.
+func (r *raftDriver) saveEndedStop() error {
+	if r.witness.lastStopID == 0 {
 		return nil
 	}
-	return fmt.Errorf("the replica at %s witnessed this one's stop, and has moved: once its former process can never run again, remove %s and restart this replica",
-		record.WitnessHostPort, r.storage.GetStopRecordPath())
+	return r.storage.SaveEndedStop(r.witness.lastStopID)
+}
+
+// describeAwaitedWitness requires a stop record.
+func (r *raftDriver) describeAwaitedWitness() error {
+	return fmt.Errorf("waiting up to %v from the start for the process at %s that witnessed this replica's stop: if it can never run again, remove %s and restart this replica",
+		stopExpiryDelay, r.recovery.stopRecord.WitnessHostPort, r.storage.GetStopRecordPath())
 }

@@ -13,6 +13,7 @@ import (
 	"example.com/lodestar/internal/changelog/storage/storagetest"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/network/rpc"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // stopReplica is SIGTERM.
@@ -50,6 +51,7 @@ func (c *testCluster) expectNoHeadFrom(ranks ...int) {
 }
 
 func TestLogSurvivesCleanRestartsWhileOneReplicaIsDown(t *testing.T) {
+	testsize.SkipIfShort(t)
 	for deadRank := range 3 {
 		t.Run(fmt.Sprintf("replica %d is down", deadRank), func(t *testing.T) {
 			c := startCluster(t, nil)
@@ -116,6 +118,18 @@ func TestRestoredCopyOfAStopIsConfirmedOnlyOnce(t *testing.T) {
 func TestStatusOfAWitnessVerifiesNoRunThatItCannotHear(t *testing.T) {
 	c := startCluster(t, nil)
 	stopBesideWitness(c)
+	expectNoVerificationByADeafWitness(c)
+}
+
+// The copy with the record could be restored later.
+func TestStatusOfAWitnessVerifiesNoRunWithoutTheRecord(t *testing.T) {
+	c := startCluster(t, nil)
+	stopBesideWitness(c)
+	requireNoError(t, c.servers[1].disk.Remove(c.servers[1].storage.GetStopRecordPath()))
+	expectNoVerificationByADeafWitness(c)
+}
+
+func expectNoVerificationByADeafWitness(c *testCluster) {
 	c.servers[0].process.Listen(messageFilter{c.servers[0].Replica, func(message wire.Message) bool {
 		_, isStatus := message.(*wire.ReplicaStatus)
 		_, isRaft := message.(*wire.RaftMessage)
@@ -124,7 +138,7 @@ func TestStatusOfAWitnessVerifiesNoRunThatItCannotHear(t *testing.T) {
 	c.servers[0].process.ResetConnections()
 	c.startAll()
 	if c.Run(5 * time.Second); c.servers[1].recovery.isVerified() || !c.servers[2].recovery.isVerified() {
-		t.Fatal("replica 1 is verified or replica 2 is not, expected only replica 2 to count the witness's status")
+		c.t.Fatal("replica 1 is verified or replica 2 is not, expected only replica 2 to count the witness's status")
 	}
 }
 

@@ -96,6 +96,11 @@ func (c *checker) checkTopology() {
 }
 
 func (c *checker) checkServers(shard *Fleet) {
+	if count := len(shard.Origin.Replicas); count > 0 {
+		setting := shard.getServerSetting(pki.RoleOrigin)
+		c.require(count <= MaxReplicaCount, setting, listLength(count), "1 to %d", MaxReplicaCount)
+		c.require(shard.Origin.Server == Server{}, setting, listLength(count), "either it or the single origin %q, which belongs first in this list", shard.Origin.Server.Host)
+	}
 	replicaCount := len(shard.Log.Replicas)
 	c.require(replicaCount >= 1 && replicaCount <= MaxReplicaCount, shard.getServerSetting(pki.RoleLog), listLength(replicaCount), "1 to %d", MaxReplicaCount)
 	c.require(!shard.Log.HasSpare() || replicaCount >= MinReplicaCountWithSpare, shard.getServerSetting(pki.RoleLog), listLength(replicaCount),
@@ -168,14 +173,14 @@ func (c *checker) checkLimits() {
 	c.require(c.Log.Retention.Duration > 0, "log.retention", c.Log.Retention, "more than 0")
 	c.require(c.Log.RetentionBytes > 0, "log.retention_bytes", c.Log.RetentionBytes, "more than 0")
 
-	c.require(c.Cache.Memory >= MinCacheMemory && c.Cache.Memory <= MaxCacheMemory, "cache.memory", c.Cache.Memory,
+	c.require(c.Cache.Memory == 0 || c.Cache.Memory >= MinCacheMemory && c.Cache.Memory <= MaxCacheMemory, "cache.memory", c.Cache.Memory,
 		"at least %dMiB and at most %dGiB", MinCacheMemory>>20, MaxCacheMemory>>30)
 	c.require(c.Cache.TransferRate >= MinTransferRate, "cache.transfer_rate", c.Cache.TransferRate, "at least %d", MinTransferRate)
 	requireAtLeast("cache.request_timeout", c.Cache.RequestTimeout, MinRequestTimeout)
 	c.require(c.Cache.InitialNodes >= 0, "cache.initial_nodes", c.Cache.InitialNodes, "at least 0")
 	c.require(c.Cache.FailureGrace.Duration > 0, "cache.failure_grace", c.Cache.FailureGrace, "more than 0")
 
-	c.require(c.Gateway.GetMemory() >= MinGatewayMemory, "gateway.memory", c.Gateway.Memory, "at least %dMiB", MinGatewayMemory>>20)
+	c.require(c.Gateway.Memory == 0 || c.Gateway.Memory >= MinGatewayMemory, "gateway.memory", c.Gateway.Memory, "at least %dMiB", MinGatewayMemory>>20)
 	c.require(c.Gateway.MaxConnections >= 0, "gateway.max_connections", c.Gateway.MaxConnections, "at least 1")
 
 	// A shorter timeout would close the connection of a client that waits for its reply.

@@ -4,7 +4,9 @@ package config
 
 import (
 	"cmp"
+	"maps"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"example.com/lodestar/internal/keyspace"
@@ -29,7 +31,7 @@ type Fleet struct {
 	Clients          Clients           `toml:"clients"`
 	Families         map[string]Family `toml:"families"`
 	Emulation        Emulation         `toml:"emulation"`
-	// Shards, unless empty, replaces Origin.Server, Log.Replicas and Admission.Servers.
+	// Shards, unless empty, replaces Origin.Server, Origin.Replicas, Log.Replicas and Admission.Servers.
 	Shards []Shard `toml:"shards,omitempty"`
 
 	// directory holds the file. Relative paths start from it.
@@ -49,7 +51,9 @@ type Server struct {
 
 // Origin holds the settings of any origin, and one table for each kind of origin.
 type Origin struct {
-	Server      Server          `toml:"server,inline,omitempty"`
+	Server Server `toml:"server,inline,omitempty"`
+	// Replicas, unless empty, replaces Server. They are in order of preference.
+	Replicas    []Server        `toml:"replicas,omitempty"`
 	Budget      int             `toml:"budget"`
 	InlineLimit ByteSize        `toml:"inline_limit"`
 	Simulated   SimulatedOrigin `toml:"simulated"`
@@ -84,8 +88,9 @@ type Admission struct {
 
 // Cache holds the settings of the cache nodes.
 type Cache struct {
-	Hosts          []string `toml:"hosts"`
-	Memory         ByteSize `toml:"memory"`
+	Hosts []string `toml:"hosts"`
+	// Memory is 0 for the default of ResolveMemory.
+	Memory         ByteSize `toml:"memory,omitempty"`
 	TransferRate   ByteSize `toml:"transfer_rate"`
 	RequestTimeout Duration `toml:"request_timeout"`
 	InitialNodes   int      `toml:"initial_nodes"`
@@ -99,9 +104,6 @@ type Gateway struct {
 	Memory         ByteSize `toml:"memory,omitempty"`
 	MaxConnections int      `toml:"max_connections,omitempty"`
 }
-
-// GetMemory returns the limit on a gateway's resident memory.
-func (g Gateway) GetMemory() ByteSize { return cmp.Or(g.Memory, 1<<30) }
 
 // GetMaxConnections returns the limit on each client port of a role that serves keys.
 func (f *Fleet) GetMaxConnections(role pki.Role) int {
@@ -142,7 +144,7 @@ func NewFleet(directory string) *Fleet {
 		}},
 		Log: Log{Retention: Duration{15 * time.Minute}, RetentionBytes: 8 << 30},
 		Cache: Cache{
-			Memory: 256 << 20, TransferRate: 1 << 30, RequestTimeout: Duration{time.Second}, FailureGrace: Duration{5 * time.Minute},
+			TransferRate: 1 << 30, RequestTimeout: Duration{time.Second}, FailureGrace: Duration{5 * time.Minute},
 		},
 		Clients: Clients{TLS: true, RequireCredentials: true, IdleTimeout: Duration{10 * time.Minute}, MaxConnections: 10000},
 	}
@@ -178,6 +180,18 @@ func (f *Fleet) GetMaxStaleByFamily() map[string]time.Duration {
 		}
 	}
 	return limits
+}
+
+// ListFamilyNames returns, in order, the families that have settings or a mapping.
+func (f *Fleet) ListFamilyNames() []string {
+	names := slices.Collect(maps.Keys(f.Families))
+	if f.Origin.Postgres != nil {
+		for _, table := range f.Origin.Postgres.Tables {
+			names = append(names, table.GetFamily())
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // GetWeightByFamily returns the families that have an admission weight of their own.

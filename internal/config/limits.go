@@ -16,7 +16,7 @@ const (
 	MinRequestTimeout = 100 * time.Millisecond
 	// MinTransferRate is the lowest cache.transfer_rate, in bytes per second.
 	MinTransferRate = 1 << 10
-	// MaxReplicaCount is the largest number of replicas of one log.
+	// MaxReplicaCount is the largest number of replicas of one log, or of one origin.
 	MaxReplicaCount = 7
 	// MinReplicaCountWithSpare is the least with which the others can agree to replace a dead one.
 	MinReplicaCountWithSpare = 3

@@ -93,7 +93,7 @@ func (f *Fleet) LoadOperator(tokenPath string) (*Operator, error) {
 		}
 		operator.TLS = &tls.Config{RootCAs: trust, ServerName: pki.ServerName, MinVersion: tls.VersionTLS13}
 	}
-	operator.HTTPClient = operator.NewHTTPClient(&http.Transport{IdleConnTimeout: 30 * time.Second, TLSHandshakeTimeout: 10 * time.Second})
+	operator.HTTPClient = operator.NewHTTPClient(&http.Transport{MaxIdleConnsPerHost: 32, IdleConnTimeout: 30 * time.Second, TLSHandshakeTimeout: 10 * time.Second})
 	return operator, nil
 }
 

@@ -7,11 +7,11 @@ func TestFailoverSettingsAreChecked(t *testing.T) {
 		settings Postgres
 		expected string
 	}{
-		{Postgres{Failover: FailoverStandbyAck, PromotableStandbys: []string{"a"}, UnpromotableStandbys: []string{"b"}}, ""},
+		{Postgres{Failover: FailoverStandbyAck, UnpromotableStandbys: []string{"b"}}, ""},
 		{Postgres{Failover: FailoverFenced}, ""},
 		{Postgres{Failover: "Fenced"}, "failover"},
 		{Postgres{Failover: FailoverFenced, UnpromotableStandbys: []string{"b"}}, "failover"},
-		{Postgres{PromotableStandbys: []string{"a"}, UnpromotableStandbys: []string{"a"}}, "promotable_standbys"},
+		{Postgres{PromotableStandbys: []string{"a"}}, "promotable_standbys"},
 	} {
 		test.settings.URL, test.settings.Tables = "postgres://db/shop", []PostgresTable{{Keys: "price:<id>", Table: "products", ValueColumn: "price"}}
 		var invalid string

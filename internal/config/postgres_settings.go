@@ -39,9 +39,10 @@ type Postgres struct {
 	Slot                 string          `toml:"slot,omitempty"`
 	ReadConnections      int             `toml:"read_connections,omitempty"`
 	Failover             string          `toml:"failover,omitempty"`
-	PromotableStandbys   []string        `toml:"promotable_standbys,omitempty"`
 	UnpromotableStandbys []string        `toml:"unpromotable_standbys,omitempty"`
 	Tables               []PostgresTable `toml:"tables"`
+	// PromotableStandbys is a former setting, which CheckSettings refuses with its replacement.
+	PromotableStandbys []string `toml:"promotable_standbys,omitempty"`
 
 	// otherShardCount is the number of other shards that have the same URL.
 	otherShardCount int
@@ -84,10 +85,8 @@ func (c *Postgres) CheckSettings(report func(setting, problem string)) {
 	}
 	require(slotPattern.MatchString(c.GetSlot()), "slot", c.Slot, "1 to 40 lower-case letters, digits or underscores, not starting with a digit")
 	require(c.Failover == "" || c.Failover == FailoverStandbyAck || c.IsFenced(), "failover", c.Failover, fmt.Sprintf("%q or %q", FailoverStandbyAck, FailoverFenced))
-	require(!c.IsFenced() || len(c.PromotableStandbys)+len(c.UnpromotableStandbys) == 0, "failover", c.Failover, fmt.Sprintf("%q beside a list of standbys", FailoverStandbyAck))
-	for _, name := range c.PromotableStandbys {
-		require(!slices.Contains(c.UnpromotableStandbys, name), "promotable_standbys", name, "no name of unpromotable_standbys")
-	}
+	require(!c.IsFenced() || len(c.UnpromotableStandbys) == 0, "failover", c.Failover, fmt.Sprintf("%q beside unpromotable_standbys", FailoverStandbyAck))
+	require(len(c.PromotableStandbys) == 0, "promotable_standbys", c.PromotableStandbys, "none, because a name identifies no server: add the host of each such standby to url instead")
 	require(c.ReadConnections >= 0 && c.ReadConnections <= maxReadConnections, "read_connections", c.ReadConnections, fmt.Sprint("1 to ", maxReadConnections))
 	if len(c.Tables) == 0 {
 		report("tables", "is empty, expected at least one [[origin.postgres.tables]]")

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/lodestar/internal/config/rowfilter"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/keyspace/keytemplate"
 )
@@ -47,6 +48,11 @@ type PostgresTable struct {
 	Writes      string   `toml:"writes,omitempty"`
 	ArrayFormat string   `toml:"array_format,omitempty"`
 	TimeFormat  string   `toml:"time_format,omitempty"`
+	// List, unless empty, makes the value a list of the keys that this template gives the rows of the key, which are at most MaxRows.
+	List    string `toml:"list,omitempty"`
+	MaxRows int    `toml:"max_rows,omitempty"`
+	// Where is a rowfilter. The key of a row outside it is absent.
+	Where string `toml:"where,omitempty"`
 }
 
 // GetFamily returns the family of the keys.
@@ -72,6 +78,14 @@ func (t *PostgresTable) ParseKeys() (*keytemplate.Template, error) {
 	return keytemplate.Parse(t.Keys, t.KeyColumn)
 }
 
+// ParseWhere returns the filter in Where, or nil if that is empty.
+func (t *PostgresTable) ParseWhere() (*rowfilter.Expression, error) {
+	if t.Where == "" {
+		return nil, nil
+	}
+	return rowfilter.Parse(t.Where)
+}
+
 func (t *PostgresTable) checkSettings(report func(setting, problem string)) {
 	if !tableNamePattern.MatchString(t.Table) {
 		report("table", fmt.Sprintf("is %q, expected a table's name as in SQL", t.Table))
@@ -85,8 +99,15 @@ func (t *PostgresTable) checkSettings(report func(setting, problem string)) {
 	if size := len(t.GetFamily()); size >= keyspace.MaxKeyBytes {
 		report("keys", fmt.Sprintf("has a family name of %d bytes, expected less than the %d of a key", size, keyspace.MaxKeyBytes))
 	}
+	if _, err := t.ParseWhere(); err != nil {
+		report("where", fmt.Sprintf("is %.200q: %v", t.Where, err))
+	}
 	distinctCount := len(slices.Compact(slices.Sorted(slices.Values(t.Columns))))
 	switch {
+	case t.IsList():
+		t.checkListSettings(template, report)
+	case t.MaxRows != 0:
+		report("max_rows", fmt.Sprintf("is %d, expected it only beside list", t.MaxRows))
 	case t.ValueColumn == "" && len(t.Columns) == 0:
 		report("columns", `is missing: list the columns that clients may read, as in columns = ["title", "price"], or add the line columns = ["*"] for all`)
 	case t.ValueColumn != "" && len(t.Columns) > 0:

@@ -52,7 +52,7 @@ func IsLoopback(host string) bool {
 	return address.IsLoopback() || strings.EqualFold(host, "localhost")
 }
 
-// ListServers returns each shard's origin, log replicas, log spare and admission servers,
+// ListServers returns each shard's origin replicas, log replicas, log spare and admission servers,
 // or only those of the given roles. The view of a shard lists only its own.
 func (f *Fleet) ListServers(roles ...pki.Role) (processes []Process) {
 	if len(f.Shards) > 0 {
@@ -69,7 +69,7 @@ func (f *Fleet) ListServers(roles ...pki.Role) (processes []Process) {
 			setting := f.getServerSetting(role)
 			if role == pki.RoleLog && index == len(f.Log.Replicas) {
 				setting = f.getSpareSetting()
-			} else if role != pki.RoleOrigin {
+			} else if role != pki.RoleOrigin || len(f.Origin.Replicas) > 0 {
 				setting += fmt.Sprintf("[%d]", index)
 			}
 			processes = append(processes, Process{
@@ -80,7 +80,11 @@ func (f *Fleet) ListServers(roles ...pki.Role) (processes []Process) {
 			})
 		}
 	}
-	add(pki.RoleOrigin, defaultOriginHTTPPort, f.Origin.Server)
+	if len(f.Origin.Replicas) > 0 {
+		add(pki.RoleOrigin, defaultOriginHTTPPort, f.Origin.Replicas...)
+	} else {
+		add(pki.RoleOrigin, defaultOriginHTTPPort, f.Origin.Server)
+	}
 	logServers := f.Log.Replicas
 	if f.Log.HasSpare() {
 		logServers = append(slices.Clip(logServers), f.Log.Spare)
@@ -90,13 +94,13 @@ func (f *Fleet) ListServers(roles ...pki.Role) (processes []Process) {
 	return processes
 }
 
-// FormatServerName returns a name such as origin or log-1 or, with several shards, origin-s2 or log-s2-1.
+// FormatServerName returns a name such as origin, origin-1 or log-0 or, with several shards, origin-s2 or log-s2-0.
 func FormatServerName(role pki.Role, shard keyspace.Shard, index int) string {
 	name := string(role)
 	if !shard.IsWhole() {
 		name += fmt.Sprintf("-s%d", shard.GetIndex())
 	}
-	if role != pki.RoleOrigin {
+	if role != pki.RoleOrigin || index > 0 {
 		name += fmt.Sprintf("-%d", index)
 	}
 	return name
@@ -109,20 +113,24 @@ var serverSettingsByRole = map[pki.Role]struct{ inFleet, inShard string }{
 
 // getServerSetting returns the path of the setting that lists the servers of role in the view of a shard.
 func (f *Fleet) getServerSetting(role pki.Role) string {
-	if f.whole == nil {
-		return serverSettingsByRole[role].inFleet
+	settings := serverSettingsByRole[role]
+	if role == pki.RoleOrigin && len(f.Origin.Replicas) > 0 {
+		settings.inFleet, settings.inShard = "origin.replicas", "origin_replicas"
 	}
-	return fmt.Sprintf("shards[%d].%s", f.shard.GetIndex(), serverSettingsByRole[role].inShard)
+	if f.whole == nil {
+		return settings.inFleet
+	}
+	return fmt.Sprintf("shards[%d].%s", f.shard.GetIndex(), settings.inShard)
 }
 
 func (f *Fleet) getSpareSetting() string {
 	return strings.TrimSuffix(f.getServerSetting(pki.RoleLog), "replicas") + "spare"
 }
 
-// GetOrigin returns the origin's process in the view of a shard.
+// GetOrigin returns the first origin replica in the view of a shard.
 func (f *Fleet) GetOrigin() Process { return f.ListServers(pki.RoleOrigin)[0] }
 
-// FindServer returns the process of role that has name.
+// FindServer returns the process of role that has name, or else the only one whose host is name.
 func (f *Fleet) FindServer(role pki.Role, name string) (Process, error) {
 	var names []string
 	for _, process := range f.ListServers(role) {
@@ -131,7 +139,10 @@ func (f *Fleet) FindServer(role pki.Role, name string) (Process, error) {
 		}
 		names = append(names, process.Name)
 	}
-	return Process{}, fmt.Errorf("name is %q, expected one of %s", name, strings.Join(names, ", "))
+	if onHost := slices.DeleteFunc(f.ListServers(role), func(process Process) bool { return !strings.EqualFold(process.Host, name) }); len(onHost) == 1 {
+		return onHost[0], nil
+	}
+	return Process{}, fmt.Errorf("name is %q, expected one of %s, or the host of exactly one of them", name, strings.Join(names, ", "))
 }
 
 // ListRPCAddresses returns the addresses of the listed processes of role, in order.

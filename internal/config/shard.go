@@ -9,7 +9,8 @@ import (
 
 // Shard lists the servers of one shard.
 type Shard struct {
-	Origin           Server   `toml:"origin,inline"`
+	Origin           Server   `toml:"origin,inline,omitempty"`
+	OriginReplicas   []Server `toml:"origin_replicas,inline,omitempty"`
 	LogReplicas      []Server `toml:"log_replicas,inline"`
 	LogSpare         Server   `toml:"log_spare,inline,omitempty"`
 	AdmissionServers []Server `toml:"admission_servers,inline"`
@@ -64,7 +65,7 @@ func (f *Fleet) buildView(index int) *Fleet {
 	view, listed := *f, f.Shards[index]
 	view.whole, view.shard, view.Shards = f, f.GetShardCount().GetShard(index), nil
 	view.Origin.Server, view.Log.Replicas, view.Admission.Servers = listed.Origin, listed.LogReplicas, listed.AdmissionServers
-	view.Log.Spare = listed.LogSpare
+	view.Origin.Replicas, view.Log.Spare = listed.OriginReplicas, listed.LogSpare
 	view.Origin.Budget = view.shard.GetPart(f.Origin.Budget)
 	view.Cache.InitialNodes = view.shard.GetPart(f.Cache.InitialNodes)
 	if f.Origin.Postgres != nil {
@@ -99,6 +100,7 @@ func (c *checker) checkShards() bool {
 	}
 	const inShards = "it to be omitted, because [[shards]] lists the servers"
 	c.require(c.Origin.Server == Server{}, "origin.server", c.Origin.Server.Host, inShards)
+	c.require(len(c.Origin.Replicas) == 0, "origin.replicas", listLength(len(c.Origin.Replicas)), inShards)
 	c.require(len(c.Log.Replicas) == 0, "log.replicas", listLength(len(c.Log.Replicas)), inShards)
 	c.require(!c.Log.HasSpare(), "log.spare", c.Log.Spare.Host, inShards)
 	c.require(len(c.Admission.Servers) == 0, "admission.servers", listLength(len(c.Admission.Servers)), inShards)

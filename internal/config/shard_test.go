@@ -31,8 +31,8 @@ tables = [{ keys = "price:<id>", table = "products", value_column = "price" }]
 		t.Fatal(err)
 	}
 	first, second := fleet.ListShards()[0], fleet.ListShards()[1]
-	if origin := second.GetOrigin(); origin.Name != "origin-s1" || origin.RPCAddr != "10.0.0.12:7412" || len(second.ListServers()) != 6 {
-		t.Errorf("servers of shard 1 = %+v, expected its own 6", second.ListServers())
+	if origin := second.GetOrigin(); origin.Name != "origin-s1" || origin.RPCAddr != "10.0.0.12:7412" || len(second.ListServers()) != 9 {
+		t.Errorf("servers of shard 1 = %+v, expected its own 9", second.ListServers())
 	}
 	if second.Origin.Budget != 20000 || second.Cache.InitialNodes != 2 || second.GetShardCount() != 2 {
 		t.Errorf("shard 1 = %+v, expected half of the budget and of the nodes", second)

@@ -18,7 +18,7 @@ import (
 // connection that it opened to a process of role receiver.
 func maySend(sender, receiver pki.Role, message wire.Message) bool {
 	switch message.(type) {
-	case *wire.Publish, *wire.StartupQuery, *wire.ProgressReply, *wire.EpochQuery, *wire.EpochClaim:
+	case *wire.Publish, *wire.StartupQuery, *wire.ProgressReply, *wire.EpochQuery, *wire.EpochClaim, *wire.CommitQuery:
 		return sender == pki.RoleOrigin && receiver == pki.RoleLog
 	case *wire.RaftMessage, *wire.ReplicaStatus, *wire.Confirmation, *wire.RelayedHeartbeat:
 		return sender == pki.RoleLog && receiver == pki.RoleLog
@@ -30,6 +30,10 @@ func maySend(sender, receiver pki.Role, message wire.Message) bool {
 		return sender == pki.RoleCache && receiver == pki.RoleLog
 	case *wire.BudgetState:
 		return receiver == pki.RoleOrigin && (sender == pki.RoleOrigin || sender.ServesKeys()) || sender == pki.RoleOrigin && receiver == pki.RoleLog
+	case *wire.ActivationQuery:
+		return receiver == pki.RoleOrigin
+	case *wire.RowsQuery:
+		return receiver == pki.RoleOrigin && sender == pki.RoleOrigin
 	case *wire.ScanRequest:
 		return sender == pki.RoleCache && receiver == pki.RoleOrigin
 	case *wire.OriginRead, *wire.ShareQuery, *wire.PermitLoan:
@@ -103,10 +107,13 @@ func (p *Process) serveRPC(handler rpc.Handler) error {
 		case queues[sender] == nil:
 			p.reportDrop("rpc", dropRole, conn.RemoteAddr(), fmt.Errorf("role of the peer is %q, expected one of %v", sender, callersByRole[p.Self.Role]))
 			_ = conn.Close()
+		case !getTarget(p.Self).MatchesServerName(state.ServerName):
+			p.reportDrop("rpc", dropTarget, conn.RemoteAddr(), fmt.Errorf("the peer has dialed another process than %s, as after a stale DNS record", p.Self.RPCAddr))
+			_ = conn.Close()
 		case state.NegotiatedProtocol == pki.ReauthenticationProtocol:
 			go p.peers.serveReauthentication(conn, sender)
 		default:
-			p.peers.trackConnection(p.peers.accepted, &peerConnection{conn: conn, role: sender})
+			p.peers.trackConnection(p.peers.accepted, &peerConnection{conn: conn, peerAuthority: getPeerAuthority(conn), role: sender})
 			queues[sender].Push(conn)
 		}
 	}

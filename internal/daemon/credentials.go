@@ -34,7 +34,7 @@ type Credentials struct {
 	Authenticator *auth.Authenticator
 
 	role             pki.Role
-	directory        string
+	host, directory  string
 	isClientTLSOn    bool
 	logger           *slog.Logger
 	identity         atomic.Pointer[pki.Identity]
@@ -47,18 +47,18 @@ type Credentials struct {
 	invalidLoadCount int
 }
 
-// LoadCredentials reads the directory of role. Watch keeps the result current.
-func LoadCredentials(fleet *config.Fleet, role pki.Role, logger *slog.Logger) (*Credentials, error) {
+// LoadCredentials reads the directory of role, for a process that advertises host, which may be empty. Watch keeps the result current.
+func LoadCredentials(fleet *config.Fleet, role pki.Role, host string, logger *slog.Logger) (*Credentials, error) {
 	anonymousAccess := auth.AccessWrite
 	if fleet.Clients.RequireCredentials {
 		anonymousAccess = auth.AccessNone
 	}
 	c := &Credentials{
 		Authenticator: auth.NewAuthenticator(anonymousAccess),
-		role:          role, directory: fleet.GetSecrets().GetRolePath(role), isClientTLSOn: fleet.Clients.TLS, logger: logger,
+		role:          role, host: host, directory: fleet.GetSecrets().GetRolePath(role), isClientTLSOn: fleet.Clients.TLS, logger: logger,
 	}
 	if _, err := os.Stat(c.directory); err != nil {
-		return nil, fmt.Errorf("%w: copy it from the machine on which lodestar init ran", err)
+		return nil, fmt.Errorf("%w: copy it from the machine that has secrets/authority", err)
 	}
 	if err := c.loadFiles(c.computeDigest()); err != nil {
 		return nil, err
@@ -98,7 +98,7 @@ func (c *Credentials) Watch(ctx context.Context) {
 
 func (c *Credentials) computeDigest() xxh3.Uint128 {
 	var hasher xxh3.Hasher
-	for _, name := range []string{pki.TrustFileName, pki.RoleCertificateFileName, pki.ServerCertificateFileName, auth.FileName} {
+	for _, name := range append([]string{auth.FileName}, pki.FileNames...) {
 		content, _ := os.ReadFile(filepath.Join(c.directory, name)) // loadFiles reports the error.
 		_, _ = hasher.Write(content)
 	}
@@ -110,6 +110,7 @@ func (c *Credentials) computeDigest() xxh3.Uint128 {
 func (c *Credentials) loadFiles(digest xxh3.Uint128) error {
 	identity, identityError := pki.LoadIdentity(c.directory, c.role)
 	if identityError == nil {
+		identity.ClientServer.VerifyConnection = c.checkServerName
 		c.identity.Store(identity)
 	}
 	err := errors.Join(identityError, c.loadCredentialFile())

@@ -32,6 +32,7 @@ import (
 	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/status"
+	"example.com/lodestar/internal/traffic"
 )
 
 // Options are the flags that every role takes. They describe this process; the config file describes the fleet.
@@ -57,21 +58,23 @@ type Process struct {
 	Registry *prometheus.Registry
 	// Authenticator checks the credentials of clients.
 	Authenticator *auth.Authenticator
+	// Traffic is nil unless the role serves keys.
+	Traffic *traffic.Recorder
 	// Mux serves /healthz, /readyz and /metrics. Roles add their own routes with Handle.
 	Mux *http.ServeMux
 	// HTTPServer and HTTPListener may be adjusted or wrapped before Serve.
 	HTTPServer   *http.Server
 	HTTPListener net.Listener
 
-	options        Options
-	credentials    *Credentials
-	peers          peerConnections
-	rolesByAddress sync.Map // host:port to pki.Role
-	drainOnce      sync.Once
-	isDraining     atomic.Bool
-	rpcListener    net.Listener
-	network        *netem.Network
-	dropCounts     *prometheus.CounterVec
+	options          Options
+	credentials      *Credentials
+	peers            peerConnections
+	targetsByAddress sync.Map // host:port to pki.Target
+	drainOnce        sync.Once
+	isDraining       atomic.Bool
+	rpcListener      net.Listener
+	network          *netem.Network
+	dropCounts       *prometheus.CounterVec
 	// Roles and clients do not wait for each other's handshakes.
 	rpcHandshaker, clientHandshaker *transport.Handshaker
 }
@@ -99,7 +102,7 @@ func Start(options Options, fleet *config.Fleet, self config.Process) (p *Proces
 		rpcHandshaker: transport.NewHandshaker(), clientHandshaker: transport.NewHandshaker(),
 	}
 	p.Logger = logging.NewServerLogger(options.Options, p.Registry).With("process", self.Name)
-	if p.credentials, err = LoadCredentials(fleet, self.Role, p.Logger); err != nil {
+	if p.credentials, err = LoadCredentials(fleet, self.Role, self.Host, p.Logger); err != nil {
 		return nil, err
 	}
 	p.Authenticator = p.credentials.Authenticator
@@ -107,7 +110,7 @@ func Start(options Options, fleet *config.Fleet, self config.Process) (p *Proces
 	p.dropCounts = promauto.With(p.Registry).NewCounterVec(prometheus.CounterOpts{
 		Name: "lodestar_listener_connections_dropped_total", Help: "Connections that a listener closed, by port and reason.",
 	}, []string{"port", "reason"})
-	p.recordRoles(fleet)
+	p.recordTargets(fleet)
 	if p.HTTPListener, err = p.listenHTTP(); err != nil {
 		return nil, err
 	}
@@ -116,13 +119,15 @@ func Start(options Options, fleet *config.Fleet, self config.Process) (p *Proces
 	}
 	p.network = netem.NewNetwork(self.Region, fleet.Emulation.RegionRTT.Duration, fleet.ResolvePath(fleet.Emulation.NetworkFaults))
 	p.Loop = rpc.NewLoop(p.dialRole, p.Logger)
-	p.HTTPServer = &http.Server{
-		Handler: p.Mux, ErrorLog: slog.NewLogLogger(p.Logger.Handler(), slog.LevelWarn), MaxHeaderBytes: 16 << 10,
-		ReadTimeout: 10 * time.Second, WriteTimeout: 45 * time.Second, IdleTimeout: 2 * time.Minute,
-	}
+	p.HTTPServer = NewHTTPServer(p.Logger)
+	p.HTTPServer.Handler = p.Mux
 	p.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	if self.Role.ServesKeys() {
+		p.Traffic = traffic.NewRecorder(fleet.ListFamilyNames())
+		p.Registry.MustRegister(p.Traffic)
+	}
 	p.Handle(auth.AccessMonitor, "GET /metrics", promhttp.HandlerFor(p.Registry, promhttp.HandlerOpts{DisableCompression: true}))
-	p.Handle(auth.AccessNone, "GET /healthz", newCheckHandler(func() error { return nil }))
+	p.Handle(auth.AccessNone, "GET /healthz", NewCheckHandler(func() error { return nil }))
 	if fleet.Profiling {
 		p.Handle(auth.AccessAdmin, "/debug/pprof/", http.HandlerFunc(pprof.Index))
 		p.Handle(auth.AccessAdmin, "/debug/pprof/profile", http.HandlerFunc(pprof.Profile))
@@ -130,6 +135,14 @@ func Start(options Options, fleet *config.Fleet, self config.Process) (p *Proces
 		runtime.MemProfileRate = 0
 	}
 	return p, nil
+}
+
+// NewHTTPServer returns a server with the limits of every process, and no handler.
+func NewHTTPServer(logger *slog.Logger) *http.Server {
+	return &http.Server{
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn), MaxHeaderBytes: 16 << 10,
+		ReadTimeout: 10 * time.Second, WriteTimeout: 45 * time.Second, IdleTimeout: 2 * time.Minute,
+	}
 }
 
 // IsHostInCertificate reports whether a client that checks this process's host
@@ -158,8 +171,8 @@ type Role interface {
 // is cancelled with a cause that wraps ErrFatal, Serve returns that cause.
 func (p *Process) Serve(ctx context.Context, handler Role, checkReady func() error) error {
 	p.registerMetrics(checkReady)
-	p.Handle(auth.AccessMonitor, "GET "+status.Path, status.NewHandler(p.Self.GetStatusMember(), p.Loop, handler, p.getAuthorityStatus))
-	p.Handle(auth.AccessNone, "GET /readyz", newCheckHandler(func() error {
+	p.Handle(auth.AccessMonitor, "GET "+status.Path, status.NewHandler(p.Self.GetStatusMember(), p.Loop, handler, p.completeStatus))
+	p.Handle(auth.AccessNone, "GET /readyz", NewCheckHandler(func() error {
 		err := errStopping
 		if !p.isDraining.Load() {
 			p.Loop.Do(func() { err = checkReady() })
@@ -168,6 +181,9 @@ func (p *Process) Serve(ctx context.Context, handler Role, checkReady func() err
 	}))
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return p.serveRPC(handler) })
+	if p.Traffic != nil {
+		go p.Traffic.Run(groupContext)
+	}
 	group.Go(func() error {
 		p.credentials.Watch(groupContext)
 		return nil
@@ -190,13 +206,29 @@ func (p *Process) Serve(ctx context.Context, handler Role, checkReady func() err
 		p.stopHTTPServer()
 		defer p.network.Close()
 		defer p.Loop.Close()
-		return p.rpcListener.Close()
+		if err := p.rpcListener.Close(); !errors.Is(err, net.ErrClosed) {
+			return err
+		}
+		return nil
 	})
 	err := group.Wait()
 	if cause := context.Cause(ctx); errors.Is(cause, ErrFatal) {
 		return cause
 	}
 	return err
+}
+
+func (p *Process) completeStatus(process *status.Process, request *http.Request) {
+	if process.Authorities = p.getAuthorityStatus(); p.Traffic == nil {
+		return
+	}
+	process.Families = p.Traffic.CountByFamily()
+	if request.URL.Query().Get("hot_keys") != "true" {
+		return
+	}
+	if process.HidesHotKeys = p.Authenticator.GetRequestGrant(request).GetAccess() < auth.AccessRead; !process.HidesHotKeys {
+		process.HotKeys = p.Traffic.GetHotKeys()
+	}
 }
 
 // stopHTTPServer lets a cache node or a gateway answer its clients. Another role has none, and
@@ -216,7 +248,8 @@ func (p *Process) stopHTTPServer() {
 // ErrFatal marks an error after which a role must not continue.
 var ErrFatal = errors.New("fatal")
 
-func newCheckHandler(check func() error) http.HandlerFunc {
+// NewCheckHandler answers 503 with the error of check, if it returns one.
+func NewCheckHandler(check func() error) http.HandlerFunc {
 	return func(writer http.ResponseWriter, _ *http.Request) {
 		if err := check(); err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"math"
@@ -17,8 +18,8 @@ import (
 const (
 	handshakeTimeout  = 5 * time.Second
 	maxHandshakeCount = 1024
-	// budgetBytesPerHandshake scales that count to a cache node's memory. A handshake holds about 16 KiB.
-	budgetBytesPerHandshake = 64 << 10
+	// bufferBytesPerHandshake scales that count to a cache node's memory. A handshake holds about 16 KiB.
+	bufferBytesPerHandshake = 64 << 10
 	// maxRPCConnectionCount leaves room for 1,000 peers that each redial several times.
 	maxRPCConnectionCount = 8192
 	// rpcIdleTimeout far exceeds the period of a link's pings, so only a dead peer reaches it.
@@ -28,6 +29,8 @@ const (
 
 	// dropRole is the reason for closing the connection of a role that has no business with this one.
 	dropRole = "role"
+	// dropTarget is the reason for closing a connection that was meant for another process.
+	dropTarget = "target"
 
 	respPlaintextReply = "-ERR this port requires TLS\r\n"
 	httpPlaintextReply = "HTTP/1.1 400 Bad Request\r\nContent-Length: 25\r\nConnection: close\r\n\r\nthis port requires HTTPS\n"
@@ -110,8 +113,8 @@ func (p *Process) listenForClients(portName, address string, options transport.O
 
 func (p *Process) newListener(portName string, tcp *net.TCPListener, options transport.Options) net.Listener {
 	options.HandshakeTimeout, options.MaxHandshakeCount = handshakeTimeout, maxHandshakeCount
-	if budget := p.options.ClientBufferLimit; budget != nil {
-		options.MaxHandshakeCount = min(maxHandshakeCount, int(budget.GetLimitBytes()/budgetBytesPerHandshake))
+	if limit := p.options.ClientBufferLimit; limit != nil {
+		options.MaxHandshakeCount = min(maxHandshakeCount, int(limit.GetLimitBytes()/bufferBytesPerHandshake))
 	}
 	options.OnDrop = func(reason string, peer net.Addr, cause error) { p.reportDrop(portName, reason, peer, cause) }
 	return transport.NewListener(tcp, options)
@@ -127,33 +130,46 @@ func (p *Process) reportDrop(portName, reason string, peer net.Addr, cause error
 // connectTimeout is short, so that a dial does not wait out TCP's backoff after a partition.
 const connectTimeout = time.Second
 
-// dialRole implements rpc.DialFunc. The peer must prove the role that the config
-// file gives its address, or the cache role if the file does not list it.
+// getTarget returns what a dialer knows about process.
+func getTarget(process config.Process) pki.Target {
+	target := pki.Target{Role: process.Role, Address: process.RPCAddr}
+	if !process.Role.ServesKeys() {
+		target.Name = process.Name
+	}
+	return target
+}
+
+// dialRole implements rpc.DialFunc. The peer must be the process that the config
+// file gives its address or, if the file does not list it, the cache node that advertises it.
 func (p *Process) dialRole(ctx context.Context, region, hostPort string) (net.Conn, error) {
-	role := pki.RoleCache
-	if listed, isListed := p.rolesByAddress.Load(hostPort); isListed {
-		role, _ = listed.(pki.Role)
+	target := pki.Target{Role: pki.RoleCache, Address: hostPort}
+	if listed, isListed := p.targetsByAddress.Load(hostPort); isListed {
+		target, _ = listed.(pki.Target)
 	}
 	identity := p.credentials.identity.Load()
-	conn, err := p.dialTLS(ctx, region, hostPort, identity.RPCClients[role])
+	conn, authority, err := p.dialTLS(ctx, identity, region, target)
 	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
-		p.Logger.Warn("rejected the certificate of a peer", "address", hostPort, "expected_role", role, "error", err)
+		p.Logger.Warn("rejected the certificate of a peer", "address", hostPort, "expected_role", target.Role, "error", err)
 	}
 	if err != nil {
 		return nil, err
 	}
-	p.peers.trackConnection(p.peers.dialed, &peerConnection{conn: conn, role: role, region: region, hostPort: hostPort, ownAuthorityName: identity.RoleAuthorityName})
+	p.peers.trackConnection(p.peers.dialed, &peerConnection{conn: conn, peerAuthority: authority, region: region, target: target, ownAuthority: identity.RoleAuthority})
 	return conn, nil
 }
 
-func (p *Process) dialTLS(ctx context.Context, region, hostPort string, config *tls.Config) (*transport.TLSConn, error) {
+// dialTLS also returns the authority of the peer's certificate. protocols are for ALPN.
+func (p *Process) dialTLS(ctx context.Context, identity *pki.Identity, region string, target pki.Target, protocols ...string) (_ *transport.TLSConn, authority *x509.Certificate, _ error) {
 	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	stream, err := p.network.Dial(connectContext, region, hostPort)
+	stream, err := p.network.Dial(connectContext, region, target.Address)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return p.rpcHandshaker.SecureClient(ctx, stream, config)
+	tlsConfig := identity.NewRPCClient(target, func(verified *x509.Certificate) { authority = verified })
+	tlsConfig.NextProtos = protocols
+	conn, err := p.rpcHandshaker.SecureClient(ctx, stream, tlsConfig)
+	return conn, authority, err
 }
 
 // DialStream opens a byte stream without TLS to hostPort in region, through the emulated network if there is one.

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -47,6 +48,20 @@ func HandleOperation[Request any](p *Process, access auth.Access, pattern string
 		body any
 		err  error
 	}
+	HandleBlockingOperation(p, access, pattern, func(ctx context.Context, request *Request) (any, error) {
+		results := make(chan result, 1)
+		p.Loop.Do(func() { perform(request, func(body any, err error) { results <- result{body, err} }) })
+		select {
+		case done := <-results:
+			return done.body, done.err
+		case <-ctx.Done():
+			return nil, errStopping
+		}
+	})
+}
+
+// HandleBlockingOperation is HandleOperation for a perform that runs outside the turns, with the request's context.
+func HandleBlockingOperation[Request any](p *Process, access auth.Access, pattern string, perform func(context.Context, *Request) (any, error)) {
 	p.Handle(access, pattern, http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
 		request := new(Request)
 		decoder := json.NewDecoder(http.MaxBytesReader(writer, httpRequest.Body, maxRequestBodyBytes))
@@ -61,17 +76,13 @@ func HandleOperation[Request any](p *Process, access auth.Access, pattern string
 			http.Error(writer, checker.Check().Error(), http.StatusBadRequest)
 			return
 		}
-		results := make(chan result, 1)
-		p.Loop.Do(func() { perform(request, func(body any, err error) { results <- result{body, err} }) })
-		select {
-		case done := <-results:
-			if done.err != nil {
-				http.Error(writer, done.err.Error(), http.StatusConflict)
-			} else {
-				status.WriteJSON(writer, done.body)
-			}
-		case <-httpRequest.Context().Done():
-			http.Error(writer, errStopping.Error(), http.StatusServiceUnavailable)
+		switch body, err := perform(httpRequest.Context(), request); {
+		case errors.Is(err, errStopping):
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		case err != nil:
+			http.Error(writer, err.Error(), http.StatusConflict)
+		default:
+			status.WriteJSON(writer, body)
 		}
 	}))
 }
@@ -111,7 +122,7 @@ func (p *Process) reloadLogReplicas(setAddresses func(int, []rpc.Address) error)
 	if count, expected := fleet.GetShardCount(), p.Fleet.GetShardCount(); count != expected {
 		return nil, fmt.Errorf("shards has %d shards, expected the %d that the process started with", count, expected)
 	}
-	p.recordRoles(fleet)
+	p.recordTargets(fleet)
 	for index, shard := range fleet.ListShards() {
 		addresses := shard.ListRPCAddresses(pki.RoleLog)
 		started := &p.Fleet.ListShards()[index].Log
@@ -131,11 +142,11 @@ func (p *Process) reloadLogReplicas(setAddresses func(int, []rpc.Address) error)
 	return reloaded, nil
 }
 
-// recordRoles notes which certificate to expect at the address of each shard's servers.
-func (p *Process) recordRoles(fleet *config.Fleet) {
+// recordTargets notes which process to expect at the address of each shard's servers.
+func (p *Process) recordTargets(fleet *config.Fleet) {
 	for _, shard := range fleet.ListShards() {
 		for _, server := range shard.ListServers() {
-			p.rolesByAddress.Store(server.RPCAddr, server.Role)
+			p.targetsByAddress.Store(server.RPCAddr, getTarget(server))
 		}
 	}
 }

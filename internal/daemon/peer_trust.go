@@ -44,13 +44,16 @@ type peerConnections struct {
 
 type peerConnection struct {
 	conn          *transport.TLSConn
-	role          pki.Role
 	peerAuthority *x509.Certificate
+	// role is that of the dialer of an accepted connection.
+	role pki.Role
 	// The remaining fields are set only for a dialed connection.
-	region, hostPort string
-	ownAuthorityName string
+	region       string
+	target       pki.Target
+	ownAuthority *x509.Certificate
 }
 
+// getPeerAuthority takes an accepted connection.
 func getPeerAuthority(conn *transport.TLSConn) *x509.Certificate {
 	chain := conn.ConnectionState().VerifiedChains[0]
 	return chain[len(chain)-1]
@@ -64,7 +67,6 @@ func (c *peerConnections) trackConnection(table map[connectionID]*peerConnection
 		panic(fmt.Sprintf("export the ID of a TLS 1.3 connection: %v", err))
 	}
 	id := connectionID(material)
-	connection.peerAuthority = getPeerAuthority(connection.conn)
 	connection.conn.OnClose = func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -103,7 +105,7 @@ func (p *Process) applyAuthorities(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(maxReauthenticationCount)
 	isOutdated := func(c *peerConnection) bool {
-		return isUntrusted(c) || c.ownAuthorityName != identity.RoleAuthorityName
+		return isUntrusted(c) || !pki.IsSameAuthority(c.ownAuthority, identity.RoleAuthority)
 	}
 	for id, connection := range p.peers.selectConnections(p.peers.dialed, isOutdated) {
 		group.Go(func() error { return p.reauthenticate(ctx, identity, id, connection) })
@@ -124,9 +126,7 @@ func (p *Process) closeUntrustedConnections(table map[connectionID]*peerConnecti
 func (p *Process) reauthenticate(ctx context.Context, identity *pki.Identity, id connectionID, connection *peerConnection) error {
 	ctx, cancel := context.WithTimeout(ctx, reauthenticationTimeout)
 	defer cancel()
-	config := identity.RPCClients[connection.role].Clone()
-	config.NextProtos = []string{pki.ReauthenticationProtocol}
-	conn, err := p.dialTLS(ctx, connection.region, connection.hostPort, config)
+	conn, authority, err := p.dialTLS(ctx, identity, connection.region, connection.target, pki.ReauthenticationProtocol)
 	if err == nil {
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
@@ -136,11 +136,11 @@ func (p *Process) reauthenticate(ctx context.Context, identity *pki.Identity, id
 		_, err = io.ReadFull(conn, make([]byte, 1))
 	}
 	if err != nil {
-		return fmt.Errorf("%s: %w", connection.hostPort, err)
+		return fmt.Errorf("%s: %w", connection.target.Address, err)
 	}
 	p.peers.mutex.Lock()
 	defer p.peers.mutex.Unlock()
-	connection.peerAuthority, connection.ownAuthorityName = getPeerAuthority(conn), identity.RoleAuthorityName
+	connection.peerAuthority, connection.ownAuthority = authority, identity.RoleAuthority
 	return nil
 }
 
@@ -167,10 +167,10 @@ func (c *peerConnections) serveReauthentication(conn *transport.TLSConn, sender 
 // getAuthorityStatus lists the authorities that the process trusts, and those on which it depends.
 func (p *Process) getAuthorityStatus() *status.Authorities {
 	identity := p.credentials.identity.Load()
-	inUse := map[string]bool{identity.RoleAuthorityName: true, identity.ServerAuthorityName: true}
+	inUse := map[string]bool{identity.RoleAuthority.Subject.CommonName: true, identity.ServerAuthority.Subject.CommonName: true}
 	p.peers.mutex.Lock()
 	for _, connection := range p.peers.dialed {
-		inUse[connection.ownAuthorityName] = true
+		inUse[connection.ownAuthority.Subject.CommonName] = true
 	}
 	p.peers.mutex.Unlock()
 	authorities := &status.Authorities{InUse: slices.Sorted(maps.Keys(inUse))}

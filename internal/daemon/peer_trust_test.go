@@ -3,6 +3,7 @@ package daemon
 import (
 	"io"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -42,6 +43,7 @@ func startRPCServer(t *testing.T, identity *pki.Identity) *Process {
 	var err error
 	p.rpcListener, err = p.listenRPC()
 	requireNoError(t, err)
+	p.Self.RPCAddr = p.rpcListener.Addr().String()
 	go func() { _ = p.serveRPC(silentHandler{}) }()
 	t.Cleanup(func() {
 		requireNoError(t, p.rpcListener.Close())
@@ -70,6 +72,9 @@ func TestRemovedAuthorityKeepsOnlyReauthenticatedConnections(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			dialer, server := startRPCServer(t, old), startRPCServer(t, old)
 			conn, err := dialer.dialRole(t.Context(), "r0", server.rpcListener.Addr().String())
+			if os.IsTimeout(err) { // A pause of the machine has outlasted connectTimeout.
+				conn, err = dialer.dialRole(t.Context(), "r0", server.rpcListener.Addr().String())
+			}
 			requireNoError(t, err)
 			defer conn.Close()
 			exchangePing := func(preamble string) error {

@@ -25,9 +25,21 @@ func Rename(oldPath, newPath string) error {
 	if err := os.Rename(oldPath, newPath); err != nil {
 		return err
 	}
-	parent, err := os.Open(filepath.Dir(newPath))
+	return syncParent(newPath)
+}
+
+func syncParent(path string) error {
+	parent, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err
 	}
 	return errors.Join(parent.Sync(), parent.Close())
+}
+
+// Remove durably removes the file at path, if it exists.
+func Remove(path string) error {
+	if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return syncParent(path)
 }

@@ -188,7 +188,7 @@ func (s *Shedder) raiseLoad(now clock.Instant, load Load) {
 	}
 }
 
-// endPeriod lowers the load by one level for each period in which both lanes have shed little.
+// endPeriod lowers the load by one level for each period in which both traffic classes have shed little.
 func (s *Shedder) endPeriod(now clock.Instant) {
 	for ; s.load != LoadNormal && now >= s.periodEndsAt; s.periodEndsAt = s.periodEndsAt.Add(loadPeriod) {
 		s.home.endPeriod()

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/frontendtest"
@@ -74,7 +73,7 @@ func startKeyServer(t *testing.T, maxPortCount int) *keyServer {
 	httpServer, mux := &http.Server{ReadTimeout: time.Minute}, http.NewServeMux()
 	mux.HandleFunc("/readyz", func(http.ResponseWriter, *http.Request) {})
 	httpListener := httpapi.Attach(httpServer, mux, listen(&s.httpAddress), httpapi.Options{
-		Node: node, BufferLimit: s.bufferLimit, Authenticator: authenticator, Shedder: new(flow.Shedder), Connections: table,
+		Node: node, BufferLimit: s.bufferLimit, Authenticator: authenticator, Shedder: frontendtest.NewIdleShedder(), Connections: table,
 	})
 	respListener, respServer := listen(&s.respAddress), resp.NewServer(resp.Options{
 		Node: node, BufferLimit: s.bufferLimit, Logger: logger, Authenticator: authenticator, AuthenticationTimeout: time.Hour,
@@ -102,8 +101,8 @@ func (s *keyServer) connect(address string) *testClient {
 	s.t.Helper()
 	conn, err := (&tls.Dialer{Config: s.clientConfig}).DialContext(s.t.Context(), "tcp", address)
 	requireNoError(s.t, err)
+	conn = frontendtest.StallLimitedConn{Conn: conn, Timeout: time.Minute}
 	s.t.Cleanup(func() { _ = conn.Close() })
-	requireNoError(s.t, conn.SetDeadline(time.Now().Add(time.Minute)))
 	return &testClient{conn, s.t, bufio.NewReader(conn)}
 }
 
@@ -254,7 +253,7 @@ func TestTLSMemoryIsChargedAndReleased(t *testing.T) {
 		}
 	}
 	if pool = append(pool, s.fillRESPPort()...); s.bufferLimit.GetAvailableConnectionBytes() < 0 {
-		t.Errorf("%d connections exceed their part of the budget by %d bytes", len(pool), -s.bufferLimit.GetAvailableConnectionBytes())
+		t.Errorf("%d connections exceed their part of the buffer limit by %d bytes", len(pool), -s.bufferLimit.GetAvailableConnectionBytes())
 	}
 	s.expectStatus("/v1/keys/absent", http.StatusServiceUnavailable)
 	for _, client := range pool {

@@ -89,6 +89,11 @@ type Evidence struct {
 	Age time.Duration
 }
 
+// MeetsFloor reports whether e satisfies the Request.Floor floor.
+func (e *Evidence) MeetsFloor(floor keyspace.Offset) bool {
+	return floor == keyspace.Offset{} || e.LogID == floor.LogID && e.AsOf >= floor.Index
+}
+
 // MinProgressBytes is how much of a request a client must send within each timeout for a stalled client.
 const MinProgressBytes = 16 << 10
 
@@ -102,7 +107,7 @@ const (
 	OperationDelete
 )
 
-// MaxCopiedValueBytes bounds Request.CopiesValue. Requests share a larger value.
+// MaxCopiedValueBytes is the size up to which a Done with Request.CopiesValue copies any value. Requests can share a larger one.
 const MaxCopiedValueBytes = 1 << 10
 
 // Request is one operation on one key. The node owns it, with its slices, from
@@ -133,16 +138,18 @@ type Request struct {
 	IsStrict bool
 	// AllowsStale is true if the caller can receive a marked-stale reply.
 	AllowsStale bool
-	// CopiesValue is true if Done copies a value of up to MaxCopiedValueBytes, which then need not outlive the call.
+	// CopiesValue is true if Done accepts a result with IsValueLent.
 	CopiesValue bool
 	// ReturnsState asks that a write's result have WrittenKind and Value.
 	ReturnsState bool
+	// Condition, unless nil, is what a write requires of its key. That of a delete is one that AllowsDelete.
+	Condition *keyspace.Condition
 	// Session identifies the client connection. It may be nil.
 	Session *Session
 
 	// Done is called exactly once, possibly before Submit returns. It runs in the
 	// node's event loop, so it must not block or call Submit. result.Value is
-	// immutable, may be shared with other requests, and may be retained.
+	// immutable, may be shared with other requests, and may be retained unless it is lent.
 	Done func(result Result)
 }
 
@@ -193,6 +200,11 @@ type Result struct {
 	// WrittenKind is KindValue or KindAbsent if Value is the key's state at the version of a write with ReturnsState.
 	// That can differ from the request's. Any write has KindInvalidated if the origin could not return its state.
 	WrittenKind keyspace.Kind
+	// IsUnmet is set with StatusOK if the key did not meet a write's Condition, so that nothing was written.
+	// Version is then the lowest that the node's later reads return. Clients do not get it.
+	IsUnmet bool
+	// IsValueLent is true if Value is valid only during the call that receives the result.
+	IsValueLent bool
 
 	// Code is set with StatusRefused.
 	Code       RefusalCode

@@ -29,3 +29,6 @@ const ReasonNoSuchVersion = "MINVERSION is above the key's current version"
 
 // MaxMeanRetryAfter bounds the retry-after of ReasonOverBudget, before jitter.
 const MaxMeanRetryAfter = 8 * time.Second
+
+// ReasonNoConditions is the Reason of a conditional write whose next hop is of an earlier release.
+const ReasonNoConditions = "a process on the way to the origin has no conditional writes; they work once the whole fleet is upgraded"

@@ -34,9 +34,11 @@ const (
 	RefusalNotResident
 	// RefusalFamilyLagging means that the origin is still applying a large transaction to the key's family.
 	RefusalFamilyLagging
+	// RefusalLogReplaced means that the request's floor, or its pending fill, is of another log than the process follows.
+	RefusalLogReplaced
 )
 
-var refusalNames = [...]string{"other", "overloaded", "over_budget", "no_head", "no_origin", "no_admission", "no_lease", "starting", "timeout", "no_route", "invalid_key", "wrong_shard", "not_resident", "family_lagging"}
+var refusalNames = [...]string{"other", "overloaded", "over_budget", "no_head", "no_origin", "no_admission", "no_lease", "starting", "timeout", "no_route", "invalid_key", "wrong_shard", "not_resident", "family_lagging", "log_replaced"}
 
 func (c RefusalCode) String() string {
 	if int(c) >= len(refusalNames) {

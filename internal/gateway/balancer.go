@@ -20,9 +20,10 @@ import (
 
 const (
 	fullWeight, minWeight = 1000, 10
-	// Once requests have queued for decreaseInterval, the weight falls by 1/decreaseDivisor in each such
-	// interval, in which clients can react. Otherwise it rises each tick, so a full recovery takes 25 s.
+	// Once requests have queued for decreaseDelay, the weight falls by 1/decreaseDivisor in each
+	// decreaseInterval, in which clients can react. Otherwise it rises each tick, so a full recovery takes 25 s.
 	decreaseDivisor  = 4
+	decreaseDelay    = flow.MaxQueueDelay / 2
 	decreaseInterval = flow.LatencyTarget
 	weightIncrease   = 2
 	// spareWeight is the least weight of a gateway that has had no queue for seconds.
@@ -33,15 +34,20 @@ const (
 	maxShedCount = 12
 	// A queue is forgotten decayDivisor times more slowly than it counts, so that a brief one in every second adds up.
 	decayDivisor = 3
-	// maxPathDelay is the delay of pings to nodes that counts as a queue.
-	maxPathDelay = 2 * flow.TargetQueueDelay
+	// maxPathDelay is the delay of pings to nodes that counts as a queue. A machine's network stack has that long before reads are late.
+	maxPathDelay = flow.TargetQueueDelay * 3 / 4
 	// queueingModeLinger is how long router.BatchingQueueing outlasts a queue.
 	queueingModeLinger = 2 * time.Second
 	// A gateway is not ready while its median peer has spareWeight, and unreadyRatio times its own weight.
 	unreadyRatio = 4
+	// stallingWeight is that of a gateway that keeps stalling. Unlike 0, it tells its peers that it can take clients back.
+	stallingWeight = 1
 )
 
-var errNoSpareCapacity = errors.New("requests have been queueing, and another gateway of the region has spare capacity")
+var (
+	errNoSpareCapacity = errors.New("requests have been queueing, and another gateway of the region has spare capacity")
+	errStalling        = errors.New("other gateways of the region find that this one keeps stalling, and they have spare capacity")
+)
 
 // balancer moves clients to the gateways that have spare capacity. It runs in the first dispatcher's turns.
 type balancer struct {
@@ -51,8 +57,10 @@ type balancer struct {
 	decreasedAt, queuedAt clock.Instant
 	// queueDuration is the time with a queue less a fraction of the time without one.
 	queueDuration time.Duration
-	weightGauge   prometheus.Gauge
-	view          atomic.Pointer[directoryView]
+	// isWithdrawn is true while the gateway sends its clients away because it keeps stalling.
+	isWithdrawn bool
+	weightGauge prometheus.Gauge
+	view        atomic.Pointer[directoryView]
 }
 
 // directoryView is immutable.
@@ -75,9 +83,24 @@ func newBalancer(options *Options, member wire.Member) *balancer {
 func (b *balancer) handleTick(now clock.Instant, servedShare float64, readiness error) {
 	gateways, medianWeight := b.listPeers()
 	b.adjustWeight(now, medianWeight)
-	own := native.Gateway{Member: b.member, Weight: uint16(math.Ceil(servedShare * float64(b.weight)))}
-	if readiness == nil && medianWeight >= max(spareWeight, unreadyRatio*b.weight) {
+	weight, isAccused := b.weight, b.options.IsAccused != nil && b.options.IsAccused()
+	// A brief queue at its peers does not bring a gateway back. They end their accusations if it lasts.
+	b.isWithdrawn = isAccused && (medianWeight >= spareWeight || b.isWithdrawn && medianWeight > stallingWeight)
+	switch {
+	case readiness != nil:
+	case b.isWithdrawn:
+		weight, readiness = stallingWeight, errStalling
+		b.shedClients(1)
+	case medianWeight >= max(spareWeight, unreadyRatio*b.weight):
 		readiness = errNoSpareCapacity
+	}
+	own := native.Gateway{Member: b.member, Weight: uint16(math.Ceil(servedShare * float64(weight)))}
+	// The clients that a peer closes ask for slots before its weight has passed through the nodes.
+	accused := b.options.Router.JudgePeers(isAccused, b.queueDuration < shedDelay)
+	for index := range gateways {
+		if b.weight >= spareWeight && slices.Contains(accused, gateways[index].Member) {
+			gateways[index].Weight = min(gateways[index].Weight, stallingWeight)
+		}
 	}
 	b.options.Router.Announce(own)
 	b.weightGauge.Set(float64(own.Weight) / fullWeight)
@@ -129,7 +152,7 @@ func (b *balancer) adjustWeight(now clock.Instant, medianWeight uint16) {
 		b.weight = min(b.weight+weightIncrease, fullWeight)
 		return
 	}
-	if medianWeight == 0 || b.queueDuration < decreaseInterval || now.Sub(b.decreasedAt) < decreaseInterval {
+	if medianWeight == 0 || b.queueDuration < decreaseDelay || now.Sub(b.decreasedAt) < decreaseInterval {
 		return
 	}
 	b.decreasedAt = now
@@ -140,7 +163,13 @@ func (b *balancer) adjustWeight(now clock.Instant, medianWeight uint16) {
 		return
 	}
 	b.weight = lowerWeight
-	if b.queueDuration >= shedDelay && b.options.ShedClients != nil {
-		b.options.ShedClients(1.0/decreaseDivisor, maxShedCount)
+	if b.queueDuration >= shedDelay {
+		b.shedClients(1.0 / decreaseDivisor)
+	}
+}
+
+func (b *balancer) shedClients(fraction float64) {
+	if b.options.ShedClients != nil {
+		b.options.ShedClients(fraction, maxShedCount)
 	}
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -50,5 +51,49 @@ func TestRecurringDelayOutsideTheProcessMovesClients(t *testing.T) {
 	}
 	if f.shedCount == 0 || f.gateway.IsReady() {
 		t.Errorf("%d connections closed at weight %d, expected some, and a gateway that is not ready", f.shedCount, f.announced.Weight)
+	}
+}
+
+func TestAccusedGatewayMovesItsClientsOnlyToPeersWithSpareCapacity(t *testing.T) {
+	f := startFixture(t)
+	f.isAccused = true
+	f.runWithQueue(0, fullWeight/2)
+	f.world.Run(time.Second)
+	if f.shedCount > 0 || !f.gateway.IsReady() || f.announced.Weight != fullWeight {
+		t.Fatalf("%d connections closed at weight %d beside a busy peer, expected none, and a ready gateway", f.shedCount, f.announced.Weight)
+	}
+	f.runWithQueue(0, fullWeight)
+	f.world.Run(time.Second)
+	if f.shedCount == 0 || !errors.Is(f.gateway.CheckInRotation(), errStalling) || f.announced.Weight != stallingWeight {
+		t.Fatalf("%d connections closed at weight %d with readiness %v, expected some at %d with errStalling", f.shedCount, f.announced.Weight, f.gateway.CheckInRotation(), stallingWeight)
+	}
+	f.runWithQueue(0, fullWeight/2)
+	if f.world.Run(time.Second); f.gateway.IsReady() {
+		t.Fatal("the gateway is ready while its busy peer still accuses it, expected errStalling")
+	}
+	f.isAccused = false
+	f.world.Run(2 * tickInterval)
+	if !f.gateway.IsReady() || f.announced.Weight != fullWeight {
+		t.Errorf("weight = %d and readiness = %v after the verdict, expected %d and nil", f.announced.Weight, f.gateway.CheckReady(), fullWeight)
+	}
+}
+
+func TestEndpointsFollowOwnVerdictAtOnce(t *testing.T) {
+	f := startFixture(t)
+	f.runWithQueue(0, fullWeight)
+	f.accusedPeers = []wire.Member{f.peers[0].Member}
+	f.world.Run(2 * tickInterval)
+	if _, endpoints := f.gateway.GetEndpoints(); len(endpoints) != 2 || endpoints[0].Weight != fullWeight || endpoints[1].Weight != stallingWeight {
+		t.Errorf("endpoints = %+v, expected this gateway at %d and the peer at %d", endpoints, fullWeight, stallingWeight)
+	}
+}
+
+func TestOnlyALastingQueueEndsAccusations(t *testing.T) {
+	f := startFixture(t)
+	if f.runWithQueue(shedDelay/2, stallingWeight); !f.mayAccuse {
+		t.Errorf("mayAccuse = false after a queue of %v, expected true", shedDelay/2)
+	}
+	if f.runWithQueue(shedDelay, stallingWeight); f.mayAccuse {
+		t.Error("mayAccuse = true during a lasting queue, expected false")
 	}
 }

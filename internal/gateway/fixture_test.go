@@ -12,6 +12,7 @@ import (
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/nearcache"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/network/rpc/rpctest"
 	"example.com/lodestar/internal/placement"
@@ -31,20 +32,26 @@ type fixture struct {
 	world   *rpctest.World
 	process *rpctest.Process
 	backend *rpctest.Process
+	// gateway is nil in the fixture of a sidecar.
 	gateway *Gateway
+	proxy   *proxy
 	shedder flow.Shedder
 
 	head keyspace.Offset
 	// dispatcherIndex selects the dispatcher of the next reads.
 	dispatcherIndex int
 	// operations are those that the gateway has submitted, and the test has not yet answered.
-	operations   []sentOperation
-	peers        []native.Gateway
-	announced    native.Gateway
-	shedCount    int
-	pathDelay    time.Duration
-	nodeState    nodeState
-	batchingMode router.BatchingMode
+	operations           []sentOperation
+	peers                []native.Gateway
+	announced            native.Gateway
+	isAccused, mayAccuse bool
+	accusedPeers         []wire.Member
+	shedCount            int
+	pathDelay            time.Duration
+	nodeState            nodeState
+	batchingMode         router.BatchingMode
+	// stalledConnection, unless nil, refuses the writes that are pinned to it.
+	stalledConnection *router.Connection
 	// editWriteReply, unless nil, changes the origin's acknowledgements.
 	editWriteReply func(*wire.WriteReply)
 }
@@ -68,16 +75,25 @@ func newFixture(t *testing.T, otherShards ...ShardAddresses) *fixture {
 	f.backend = f.world.Start(backend)
 	f.backend.Listen(f)
 	f.process = f.world.Start(rpc.Address{Region: "r0", HostPort: "gateway"})
+	options := f.makeProxyOptions()
+	options.MaxStaleByFamily = map[string]time.Duration{"catalog": testMaxStale}
 	f.process.Do(func() {
 		f.gateway = New(f.process, Options{
-			Member: wire.Member{Name: "gateway", Region: "r0", RESPAddr: "own"},
-			Shards: append([]ShardAddresses{{Origin: backend, Logs: []rpc.Address{backend}}}, otherShards...),
-			Router: f, Dispatchers: slices.Repeat([]Dispatcher{f}, testDispatcherCount), SelectDispatcher: func() int { return f.dispatcherIndex },
-			Memory: PlanMemory(1<<30, 1), RequestTimeout: time.Second, Shedder: &f.shedder,
+			Shards:       append([]ShardAddresses{{Origins: []rpc.Address{backend}, Logs: []rpc.Address{backend}}}, otherShards...),
+			ProxyOptions: options, Router: f, Shedder: &f.shedder,
+			IsAccused:   func() bool { return f.isAccused },
 			ShedClients: func(_ float64, maxCount int) { f.shedCount += maxCount }, Logger: slog.New(slog.DiscardHandler),
 		})
 	})
+	f.proxy = f.gateway.proxy
 	return f
+}
+
+func (f *fixture) makeProxyOptions() ProxyOptions {
+	return ProxyOptions{
+		Member: wire.Member{Name: "gateway", Region: "r0", RESPAddr: "own"}, Memory: PlanMemory(1<<30, 1), RequestTimeout: time.Second,
+		Dispatchers: slices.Repeat([]Dispatcher{f}, testDispatcherCount), SelectDispatcher: func() int { return f.dispatcherIndex },
+	}
 }
 
 func startFixture(t *testing.T) *fixture {
@@ -88,6 +104,10 @@ func startFixture(t *testing.T) *fixture {
 
 func (f *fixture) Submit(now clock.Instant, operations ...*router.Operation) {
 	for _, operation := range operations {
+		if operation.Connection != nil && operation.Connection == f.stalledConnection {
+			operation.Handler.HandleOutcome(&router.Outcome{Result: frontend.Result{Status: frontend.StatusRefused, Code: frontend.RefusalNoRoute}})
+			continue
+		}
 		f.operations = append(f.operations, sentOperation{operation, now})
 	}
 }
@@ -125,11 +145,11 @@ func (f *fixture) submit(request frontend.Request) *frontend.Result {
 		request.Key = []byte(testKey)
 	}
 	request.ReceivedAt, request.Done = f.GetNow(), func(result frontend.Result) { results[0] = result }
-	if request.Operation == frontend.OperationRead && !request.IsStrict && request.MinVersion == 0 {
-		f.gateway.NewLocalReader().ReadLocal(request.ReceivedAt, [][]byte{request.Key}, results)
+	if request.Operation == frontend.OperationRead && !request.IsStrict && request.MinVersion == 0 && request.Floor.LogID == 0 {
+		f.proxy.NewLocalReader().ReadLocal(request.ReceivedAt, [][]byte{request.Key}, results)
 	}
 	if results[0].Status == frontend.StatusPending {
-		f.gateway.Submit(&request)
+		f.proxy.Submit(&request)
 	}
 	return &results[0]
 }
@@ -163,7 +183,7 @@ func (f *fixture) answerOperation(result frontend.Result) {
 
 // startHotFill leaves one operation pending, whose answer the gateway may keep.
 func (f *fixture) startHotFill() {
-	for range hotReadCount {
+	for range nearcache.ProxyHotReadCount {
 		f.read()
 	}
 }
@@ -173,4 +193,9 @@ func (f *fixture) expectStatus(result *frontend.Result, expected frontend.Status
 	if result.Status != expected {
 		f.Fatalf("result = %+v, expected status %d", *result, expected)
 	}
+}
+
+func (f *fixture) JudgePeers(_, hasCapacity bool) []wire.Member {
+	f.mayAccuse = hasCapacity
+	return f.accusedPeers
 }

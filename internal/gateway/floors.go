@@ -15,8 +15,8 @@ const writesPerSlot = 4
 // An acknowledgement arrives before its record reaches the key's owner. It therefore
 // raises only its own key's floor, until later writes of the slot displace it.
 type floorTable struct {
-	// bases apply to every key of a shard.
-	bases [keyspace.MaxShardCount]keyspace.Index
+	// bases apply to every key of a block. A LogID is 0 until a log has been adopted.
+	bases [keyspace.BlockCount]keyspace.Offset
 	slots [keyspace.SlotCount]slotFloor
 }
 
@@ -38,9 +38,11 @@ type keyID struct {
 	shardIndex uint8
 }
 
+func (t *floorTable) getBase(id keyID) keyspace.Offset { return t.bases[keyspace.GetBlock(id.slot)] }
+
 func (t *floorTable) getFloor(id keyID) keyspace.Index {
 	slot := &t.slots[id.slot]
-	floor := max(t.bases[id.shardIndex], slot.shared)
+	floor := max(t.getBase(id).Index, slot.shared)
 	for index, hash := range slot.writeHashes {
 		if hash == uint32(id.hash) {
 			floor = max(floor, slot.writeIndexes[index])

@@ -1,6 +1,7 @@
 // Package gateway serves the keys of a fleet to any number of clients, through one
 // router. It owns no partition and has no disk. To its clients it is a node, so it
 // enforces I4 for the reads that it merges or answers from copies, and I5 across nodes.
+// A Gateway is a role of the fleet. A Sidecar is the same proxy with only a client's access.
 //
 // Reads run in the turns of any of the router's dispatchers, in parallel, and share only the history.
 // Writes and the links to the log run in the turns of an rpc.Env, which gives them one order. Those
@@ -11,8 +12,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
@@ -21,7 +20,6 @@ import (
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/placement"
-	"example.com/lodestar/internal/prefetch"
 	"example.com/lodestar/internal/router"
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/status"
@@ -40,52 +38,32 @@ type Router interface {
 	SetBatchingMode(batchingMode router.BatchingMode)
 	Announce(own native.Gateway)
 	GetGateways() []native.Gateway
+	JudgePeers(isAccused, hasCapacity bool) (accused []wire.Member)
 	IsReady(shardIndex int) bool
 	ReachesMostNodes(shardIndex int) bool
 }
 
-// Dispatcher is the part of a *router.Executor that a gateway uses.
-type Dispatcher interface {
-	// Do runs its argument in a turn, and returns after it. The other methods are called in turns.
-	Do(func(now clock.Instant))
-	Submit(now clock.Instant, operations ...*router.Operation)
-	GetNow() clock.Instant
-}
-
 // Options configure a Gateway.
 type Options struct {
-	Member wire.Member
+	ProxyOptions
 	Shards []ShardAddresses
 	Router Router
-	// Dispatchers are those of Router. SelectDispatcher returns the index of one for new reads, in any goroutine.
-	Dispatchers      []Dispatcher
-	SelectDispatcher func() int
-	// AttachLoop is needed by a server with event loops.
-	AttachLoop     func(index int, requestRound func()) *router.Loop
-	Memory         MemoryPlan
-	RequestTimeout time.Duration
 	// Shedder is that of the process's servers.
 	Shedder *flow.Shedder
 	// OpenClientPort, unless nil, is called once: when the gateway can serve, or after maxClosedPortDuration.
 	OpenClientPort func()
+	// IsAccused, unless nil, reports whether other gateways find that this one keeps stalling. It runs in a turn.
+	IsAccused func() bool
 	// ShedClients, unless nil, closes a fraction of the client connections, but at most maxCount. It runs in a turn.
 	ShedClients func(fraction float64, maxCount int)
 	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
 }
-
-// runFirstTurn runs callback in a turn of the first dispatcher.
-func (o *Options) runFirstTurn(callback func(now clock.Instant)) { o.Dispatchers[0].Do(callback) }
 
 // Gateway implements frontend.Node. Its other methods run in turns of its rpc.Env.
 type Gateway struct {
+	*proxy
 	env      rpc.Env
 	options  Options
-	history  *history
-	outcomes *outcomes
-	steps    *clock.StepDetector
-	// readers is parallel to Options.Dispatchers.
-	readers  []*reader
 	shards   []shard
 	phase    phase
 	balancer *balancer
@@ -93,18 +71,11 @@ type Gateway struct {
 
 // New starts a gateway. It must be called in a turn of env.
 func New(env rpc.Env, options Options) *Gateway {
-	g := &Gateway{env: env, options: options, outcomes: newOutcomes(&options), steps: env.GetStepDetector()}
-	g.history = &history{shardCount: keyspace.ShardCount(len(options.Shards))}
-	g.history.copies.limitBytes = options.Memory.CopyBytes
-	waiters := &waiterCounts{limit: int(options.Memory.getQueueBytes() / pendingBytes), shardCount: len(options.Shards)}
-	for index, dispatcher := range options.Dispatchers {
-		g.readers = append(g.readers, &reader{
-			dispatcher: dispatcher, history: g.history, outcomes: g.outcomes.forDispatcher(index), steps: g.steps,
-			waiters: waiterCounter{shared: waiters}, maxFreeCount: options.Memory.MaxPendingCount / len(options.Dispatchers),
-		})
-	}
+	g := &Gateway{env: env, options: options}
+	g.proxy = newProxy(&g.options.ProxyOptions, "lodestar_gateway", keyspace.ShardCount(len(options.Shards)), env.GetStepDetector())
+	g.submitWrites = func(writes []*frontend.Request) { g.env.DoRequest(func() { g.startWrites(writes) }) }
 	for index, addresses := range options.Shards {
-		w := newWriter(env, &g.options, g.history, g.outcomes, addresses.Origin)
+		w := newWriter(env, &g.options, g.history, g.outcomes, addresses.Origins)
 		g.shards = append(g.shards, shard{writer: w, log: newLogClient(env, &g.options, g.history, index)})
 	}
 	g.balancer = newBalancer(&g.options, g.GetMember())
@@ -119,7 +90,6 @@ func (g *Gateway) handleTick() {
 	}
 	isServing := false
 	g.options.runFirstTurn(func(now clock.Instant) {
-		g.history.copies.sweepCopies(now)
 		for _, s := range g.shards {
 			s.writer.relay.expireIdleSessions(now)
 		}
@@ -132,99 +102,11 @@ func (g *Gateway) handleTick() {
 	}
 }
 
-// Submit implements frontend.Node.
-func (g *Gateway) Submit(requests ...*frontend.Request) {
-	g.submitTo(g.options.SelectDispatcher(), requests)
-}
-
-// AttachLoop implements frontend.LoopHost.
-func (g *Gateway) AttachLoop(index int, requestRound func()) frontend.Worker {
-	return loopWorker{g.options.AttachLoop(index, requestRound), g}
-}
-
-type loopWorker struct {
-	*router.Loop
-	gateway *Gateway
-}
-
-func (w loopWorker) Submit(requests ...*frontend.Request) {
-	w.gateway.submitTo(w.SelectDispatcher(), requests)
-}
-
-func (g *Gateway) submitTo(dispatcherIndex int, requests []*frontend.Request) {
-	var writes []*frontend.Request
-	g.steps.DetectStep()
-	r := g.readers[dispatcherIndex]
-	r.dispatcher.Do(func(now clock.Instant) {
-		var session *frontend.Session
-		var ids [prefetchCount]keyID
-		for index, request := range requests {
-			if index%prefetchCount == 0 {
-				ids = r.identifyRequests(requests[index:min(index+prefetchCount, len(requests))])
-			}
-			if request.Operation != frontend.OperationRead {
-				writes = append(writes, request)
-				continue
-			}
-			if request.Session != session {
-				r.submitPage(now)
-				session = request.Session
-			}
-			r.startRead(now, ids[index%prefetchCount], request)
-		}
-		r.submitPage(now)
-	})
-	if len(writes) > 0 {
-		g.env.DoRequest(func() { g.startWrites(writes) })
-	}
-}
-
 func (g *Gateway) startWrites(requests []*frontend.Request) {
 	for _, request := range requests {
 		g.shards[g.history.shardCount.LocateKey(request.Key)].startWrite(request)
 	}
 }
-
-// NewLocalReader implements frontend.Node.
-func (g *Gateway) NewLocalReader() frontend.LocalReader { return g }
-
-// ReadLocal implements frontend.LocalReader, for any number of goroutines.
-func (g *Gateway) ReadLocal(receivedAt clock.Instant, keys [][]byte, results []frontend.Result) int {
-	for _, key := range keys {
-		prefetch.Object(&g.history.copies.slots[keyspace.HashKey(key)%copySlotCount])
-	}
-	hitCount, steppedAt := 0, g.steps.DetectStep()
-	for index, key := range keys {
-		hash, result := keyspace.HashKey(key), &results[index]
-		*result = frontend.Result{KeyHash: uint32(hash)}
-		if held := g.history.copies.findCopy(hash, key); held != nil && int64(receivedAt) < held.refreshAt.Load() && held.validAt >= steppedAt {
-			result.Status, result.Exists, result.Version, result.Value = frontend.StatusOK, held.exists, held.version, held.value
-			hitCount++
-		}
-	}
-	g.outcomes.reads.copyHits.Add(uint64(hitCount))
-	return len(keys)
-}
-
-// GetMember implements frontend.Node. The name includes the address that the process holds
-// until it has stopped answering, so no two processes answer under one name (I5).
-func (g *Gateway) GetMember() wire.Member {
-	member := g.options.Member
-	member.Name = g.GetIdentity()
-	return member
-}
-
-// CountRefusals counts requests that a protocol server has refused by itself. It is safe for concurrent use.
-func (g *Gateway) CountRefusals(_ frontend.RefusalCode, readCount, writeCount int) {
-	g.outcomes.reads.refused.Add(uint64(readCount))
-	g.outcomes.writesByStatus[frontend.StatusRefused].Add(float64(writeCount))
-}
-
-// GetIdentity implements frontend.Node.
-func (g *Gateway) GetIdentity() string { return g.options.Member.GetQualifiedName() }
-
-// GetPlacement implements frontend.Node. A gateway belongs to no shard.
-func (g *Gateway) GetPlacement() *placement.Map { return nil }
 
 // GetShardPlacement returns a shard's map, by which clients fall back to the nodes, or nil. It is safe for concurrent use.
 func (g *Gateway) GetShardPlacement(shardIndex int) *placement.Map {
@@ -233,9 +115,6 @@ func (g *Gateway) GetShardPlacement(shardIndex int) *placement.Map {
 	}
 	return g.shards[shardIndex].log.latestMap.Load()
 }
-
-// GetWarmingPartitions implements frontend.Node.
-func (g *Gateway) GetWarmingPartitions() frontend.PartitionSet { return "" }
 
 // IsReady implements frontend.Node.
 func (g *Gateway) IsReady() bool { return g.CheckReady() == nil }
@@ -281,6 +160,16 @@ func (g *Gateway) BeginDrain() {
 		s.log.sendHeartbeats()
 	}
 	g.handleTick()
+}
+
+// Leave makes the log's replicas forget this gateway, so that its exit is not reported as a failure.
+func (g *Gateway) Leave(onLeft func()) {
+	g.env.Do(func() {
+		for _, s := range g.shards {
+			s.log.isLeaving = true
+		}
+		onLeft()
+	})
 }
 
 // IsDrained is true, because a gateway has no state to hand over.

@@ -11,6 +11,8 @@ import (
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/nearcache"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func TestNothingIsServedBeforeAHead(t *testing.T) {
@@ -56,7 +58,7 @@ func TestAnswerOfALaggingNodeIsRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t)
 			floor := raiseFloor(f)
-			f.world.Run(copyLifetime)
+			f.world.Run(nearcache.Lifetime)
 			lagging := f.read()
 			f.answerOperation(makeAnswer(floor-1, 0))
 			f.expectStatus(lagging, frontend.StatusRefused)
@@ -202,12 +204,13 @@ func TestDispatchersShareFloorsAndCopies(t *testing.T) {
 	if result := f.read(); result.Version != 300 {
 		t.Errorf("result = %+v, expected the version that the other dispatcher has returned", *result)
 	}
-	if reads := f.gateway.outcomes.sumReads(); reads.Local != 3+hotReadCount || reads.Refused != 1 {
+	if reads := f.gateway.outcomes.sumReads(); reads.Local != 3+nearcache.ProxyHotReadCount || reads.Refused != 1 {
 		t.Errorf("reads = %+v, expected those of both dispatchers", reads)
 	}
 }
 
 func TestFreeFillsOfAllDispatchersShareOneLimit(t *testing.T) {
+	testsize.SkipIfShort(t)
 	f := startFixture(t)
 	limit, freeCount := f.gateway.options.Memory.MaxPendingCount, 0
 	for index, r := range f.gateway.readers {

@@ -26,6 +26,7 @@ type logClient struct {
 	// Queries up to adoptedQueryID were sent before logID was adopted.
 	lastQueryID, adoptedQueryID uint64
 	isStopping                  bool
+	isLeaving                   bool
 	maps                        follower.Sequence
 	latestMap                   atomic.Pointer[placement.Map]
 }
@@ -42,7 +43,7 @@ func newLogClient(env rpc.Env, options *Options, h *history, shardIndex int) *lo
 func (c *logClient) sendHeartbeats() {
 	c.lastQueryID++
 	for _, link := range c.links {
-		link.Send(&wire.GatewayHeartbeat{Member: c.options.Member, IsStopping: c.isStopping})
+		link.Send(&wire.GatewayHeartbeat{Member: c.options.Member, IsStopping: c.isStopping, IsLeaving: c.isLeaving})
 		link.Send(&wire.HeadQuery{ID: c.lastQueryID})
 	}
 }
@@ -71,5 +72,5 @@ func (c *logClient) handleHead(reply *wire.HeadReply) {
 		return
 	}
 	c.logID, c.adoptedQueryID = reply.Head.LogID, c.lastQueryID
-	c.history.adoptLog(c.shard.GetIndex(), reply.Head)
+	c.history.adoptHead(reply.Head)
 }

@@ -52,3 +52,19 @@ func PlanMemory(limitBytes int64, processorCount int) MemoryPlan {
 // getQueueBytes returns the size of the pending requests among which the shards have reserves. The
 // rest of ClientBytes is for the replies to other shards' keys, which wait behind them in pages and pipelines.
 func (p MemoryPlan) getQueueBytes() int64 { return p.ClientBytes / 2 }
+
+// MinSidecarMemory is the least limit of a sidecar.
+const MinSidecarMemory = 32 << 20
+
+// PlanSidecarMemory divides limitBytes, which is at least MinSidecarMemory. A sidecar maps less
+// of the executable than a gateway, and has no TLS server and few connections to the fleet.
+func PlanSidecarMemory(limitBytes int64, processorCount int) MemoryPlan {
+	const executableBytes, baseHeapBytes = 11 << 20, 13 << 20
+	heapBytes := limitBytes - executableBytes
+	dividedBytes := heapBytes - baseHeapBytes
+	return MemoryPlan{
+		HeapBytes: heapBytes, ClientBytes: dividedBytes / 2, CopyBytes: int(dividedBytes / 8), WriteBytes: int(dividedBytes / 6),
+		ReplyBytes: int(dividedBytes / 6), MaxPendingCount: int(dividedBytes*5/16) / pendingBytes,
+		DispatcherCount: min(router.CountDispatchers(min(processorCount, int(limitBytes/limitBytesPerDispatcher))), router.MaxDispatcherCount),
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/router"
 	"example.com/lodestar/internal/status"
+	"example.com/lodestar/internal/traffic"
 )
 
 const (
@@ -27,10 +28,10 @@ const (
 const (
 	reasonStarting    = "the gateway has not yet read the log's head"
 	reasonStopped     = "the gateway is shutting down"
-	reasonOverloaded  = "too many requests are pending on the gateway"
+	reasonOverloaded  = "too many requests are pending on the gateway or sidecar"
 	reasonShardQueue  = "too many requests for the key's shard are pending on the gateway"
 	reasonTimeout     = "no fresh value was available within the request timeout"
-	reasonBelowFloor  = "the node's answer could be older than one that the gateway has returned"
+	reasonBelowFloor  = "the node's answer could be older than one that the gateway or sidecar has returned"
 	reasonPredecessor = "an earlier write of this connection is pending on another route to the origin"
 	reasonLogReplaced = "the log was replaced"
 )
@@ -48,6 +49,7 @@ type readCounts struct {
 type outcomes struct {
 	region  string
 	timeout time.Duration
+	traffic *traffic.Recorder
 	// reads is one of allReads, which has an element for each dispatcher and a last one for all other goroutines.
 	reads                   *readCounts
 	allReads                []readCounts
@@ -55,15 +57,16 @@ type outcomes struct {
 	readWait, writeDuration prometheus.Histogram
 }
 
-func newOutcomes(options *Options) *outcomes {
+func newOutcomes(options *ProxyOptions, metricNamespace string) *outcomes {
 	factory := promauto.With(options.Registerer)
-	writes := factory.NewCounterVec(prometheus.CounterOpts{Name: "lodestar_gateway_writes_total", Help: "Client writes."}, []string{"outcome"}).WithLabelValues
+	writes := factory.NewCounterVec(prometheus.CounterOpts{Namespace: metricNamespace, Name: "writes_total", Help: "Client writes."}, []string{"outcome"}).WithLabelValues
 	newHistogram := func(name, help string) prometheus.Histogram {
-		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: flow.LatencyBuckets})
+		return factory.NewHistogram(prometheus.HistogramOpts{Namespace: metricNamespace, Name: name, Help: help, Buckets: flow.LatencyBuckets})
 	}
 	o := &outcomes{
-		readWait:      newHistogram("lodestar_gateway_read_wait_seconds", "Time from arrival to any outcome, of a sample of the reads that no copy answered."),
-		writeDuration: newHistogram("lodestar_gateway_write_seconds", "Time from the arrival of a write to its acknowledgement."),
+		readWait:      newHistogram("read_wait_seconds", "Time from arrival to any outcome, of a sample of the reads that no copy answered."),
+		writeDuration: newHistogram("write_seconds", "Time from the arrival of a write to its acknowledgement."),
+		traffic:       options.Traffic,
 		region:        options.Member.Region, timeout: options.RequestTimeout - deadlineMargin, allReads: make([]readCounts, len(options.Dispatchers)+1),
 		writesByStatus: [...]prometheus.Counter{
 			frontend.StatusOK: writes("acknowledged"), frontend.StatusRefused: writes("refused"),
@@ -71,21 +74,21 @@ func newOutcomes(options *Options) *outcomes {
 		},
 	}
 	o.reads = &o.allReads[len(options.Dispatchers)]
-	o.registerReads(factory)
+	o.registerReads(factory, metricNamespace)
 	return o
 }
 
-func (o *outcomes) registerReads(factory promauto.Factory) {
+func (o *outcomes) registerReads(factory promauto.Factory, metricNamespace string) {
 	for outcome, getCount := range map[string]func(status.Reads) uint64{
 		"local": func(r status.Reads) uint64 { return r.Local }, "peer": func(r status.Reads) uint64 { return r.Peer },
 		"origin": func(r status.Reads) uint64 { return r.Origin }, "stale": func(r status.Reads) uint64 { return r.Stale },
 		"refused": func(r status.Reads) uint64 { return r.Refused },
 	} {
 		factory.NewCounterFunc(prometheus.CounterOpts{
-			Name: "lodestar_gateway_reads_total", Help: "Client key reads, by the source of a fresh answer, or stale or refused.", ConstLabels: prometheus.Labels{"outcome": outcome},
+			Namespace: metricNamespace, Name: "reads_total", Help: "Client key reads, by the source of a fresh answer, or stale or refused.", ConstLabels: prometheus.Labels{"outcome": outcome},
 		}, func() float64 { return float64(getCount(o.sumReads())) })
 	}
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: "lodestar_gateway_copy_hits_total", Help: "Reads that the hit path answered from a hot copy."},
+	factory.NewCounterFunc(prometheus.CounterOpts{Namespace: metricNamespace, Name: "copy_hits_total", Help: "Reads that the hit path answered from a hot copy."},
 		func() float64 { return float64(o.reads.copyHits.Load()) })
 }
 
@@ -125,6 +128,9 @@ func (o *outcomes) complete(request *frontend.Request, result *frontend.Result) 
 		o.reads.stale.Add(1)
 	case result.Status == frontend.StatusOK:
 		o.reads.bySource[result.Source].Add(1)
+	}
+	if request.Operation == frontend.OperationRead {
+		o.traffic.RecordRead(request.Key, result)
 	}
 	request.Done(*result)
 }

@@ -27,6 +27,7 @@ import (
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/placement"
 	"example.com/lodestar/internal/router"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // laggingFleet plays the log, the origin, and nodes that are often as far behind as a read's floor allows.
@@ -126,7 +127,7 @@ func startParallelGateway(t *testing.T, fleet *laggingFleet, ownsDispatchers boo
 	listener := listenOnLoopback(t)
 	go func() { _ = backendLoop.Serve(listener, fleet) }()
 	backend := rpc.Address{Region: "r0", HostPort: listener.Addr().String()}
-	driver := router.NewDriver(router.Config{Region: "r0", NeedsEvidence: true, Timeout: time.Minute, DispatcherCount: dispatcherCount}, router.DriverOptions{})
+	driver := router.NewDriver(router.Config{Region: "r0", NeedsEvidence: true, BoundsWrites: true, Timeout: time.Minute, DispatcherCount: dispatcherCount}, router.DriverOptions{})
 	t.Cleanup(driver.Close)
 	driver.Do(func(now clock.Instant) {
 		driver.Router.SetPlacement(now, &placement.Map{
@@ -134,13 +135,12 @@ func startParallelGateway(t *testing.T, fleet *laggingFleet, ownsDispatchers boo
 		})
 	})
 	options := Options{
-		Member: wire.Member{Name: "gateway", Region: "r0"}, Shards: []ShardAddresses{{Origin: backend, Logs: []rpc.Address{backend}}},
-		Router: driver.Router, AttachLoop: driver.AttachLoop, SelectDispatcher: func() int { return rand.IntN(dispatcherCount) },
-		Memory: PlanMemory(1<<30, 1), RequestTimeout: time.Minute, Shedder: new(flow.Shedder), Logger: slog.New(slog.DiscardHandler),
+		ProxyOptions: ProxyOptions{Member: wire.Member{Name: "gateway", Region: "r0"}, Memory: PlanMemory(1<<30, 1), RequestTimeout: time.Minute},
+		Shards:       []ShardAddresses{{Origins: []rpc.Address{backend}, Logs: []rpc.Address{backend}}},
+		Router:       driver.Router, Shedder: new(flow.Shedder), Logger: slog.New(slog.DiscardHandler),
 	}
-	for _, executor := range driver.Executors {
-		options.Dispatchers = append(options.Dispatchers, executor)
-	}
+	options.SetDriver(driver)
+	options.SelectDispatcher = func() int { return rand.IntN(dispatcherCount) }
 	var g *Gateway
 	loop.Do(func() { g = New(loop, options) })
 	if !ownsDispatchers {
@@ -220,6 +220,7 @@ func (c *orderChecker) runPipeline(client *redis.Client) (answeredCount int) {
 }
 
 func TestFloorsAndOrdersHoldAcrossParallelDispatchers(t *testing.T) {
+	testsize.SkipIfShort(t)
 	t.Run("random dispatchers", func(t *testing.T) { checkParallelGateway(t, false) })
 	t.Run("a dispatcher per loop", func(t *testing.T) { checkParallelGateway(t, true) })
 }

@@ -14,12 +14,14 @@ const (
 	prefetchCount = 32
 	// requestStateBytes covers a request and the state that its server keeps behind it.
 	requestStateBytes = 352
+	// Past prefetchedValueBytes, the processor prefetches a value by itself.
+	prefetchedValueBytes = 256
 )
 
 func (r *reader) prefetchSlots(id keyID) {
 	prefetch.Object(&r.joinable[id.hash%fillSlotCount])
 	prefetch.Object(&r.history.floors.slots[id.slot])
-	prefetch.Object(&r.history.copies.slots[id.hash%copySlotCount])
+	r.history.copies.Prefetch(id.hash)
 }
 
 // identifyRequests returns the IDs of up to prefetchCount requests, and prefetches what startRead needs for them.
@@ -45,6 +47,11 @@ func (f *fill) Prefetch(operations []*router.Operation) {
 		if next, isFill := operation.Handler.(*fill); isFill && len(next.waiters) > 0 {
 			f.reader.prefetchSlots(next.id)
 			prefetch.Bytes(next.waiters[0], requestStateBytes)
+		}
+	}
+	for _, operation := range operations {
+		if next, isFill := operation.Handler.(*fill); isFill {
+			f.reader.history.copies.PrefetchEntry(next.id.hash)
 		}
 	}
 }

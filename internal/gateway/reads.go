@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"time"
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend"
@@ -24,6 +25,10 @@ type reader struct {
 	history    *history
 	outcomes   *outcomes
 	steps      *clock.StepDetector
+	// maxStaleByFamily is nil in a sidecar.
+	maxStaleByFamily map[string]time.Duration
+	// heads is nil in a gateway, which reads heads from the log.
+	heads *headTracker
 	// joinable is direct-mapped. A fill that is displaced continues, without further waiters.
 	joinable [fillSlotCount]*fill
 	free     []*fill
@@ -39,10 +44,13 @@ type reader struct {
 // fill is one read of a node, on behalf of any number of clients' reads.
 type fill struct {
 	router.Operation
-	reader  *reader
-	id      keyID
-	isHot   bool
-	waiters []*frontend.Request
+	reader *reader
+	id     keyID
+	isHot  bool
+	// isHeadRead is true for a sidecar's strict read without a floor. priorLogID is then the history's at its start.
+	isHeadRead bool
+	priorLogID keyspace.LogID
+	waiters    []*frontend.Request
 	// The first waiter and a short key are in the fill's own cache lines.
 	inlineWaiters [1]*frontend.Request
 	inlineKey     [32]byte
@@ -55,10 +63,19 @@ func (f *fill) canServe(request *frontend.Request, floor keyspace.Offset) bool {
 
 func (r *reader) startRead(now clock.Instant, id keyID, request *frontend.Request) {
 	floor := r.history.getFloor(id)
+	if r.heads != nil && !hasHead(floor) {
+		r.startHeadRead(now, id, request)
+		return
+	}
 	if floor.LogID == 0 {
 		r.outcomes.refuse(request, frontend.RefusalStarting, reasonStarting)
 		return
 	}
+	if request.Floor.LogID != 0 && request.Floor.LogID != floor.LogID {
+		r.outcomes.refuse(request, frontend.RefusalLogReplaced, reasonLogReplaced)
+		return
+	}
+	floor.Index = max(floor.Index, request.Floor.Index)
 	if !request.IsStrict && r.answerFromCopy(id, floor, request) {
 		return
 	}
@@ -74,7 +91,7 @@ func (r *reader) startRead(now clock.Instant, id keyID, request *frontend.Reques
 	if joined == nil || !isMergeable(request) || !joined.canServe(request, floor) || r.outcomes.getDeadline(request) < joined.Deadline.Add(-deadlineSlack) {
 		joined = r.startFill(id, floor, request)
 	}
-	joined.isHot = r.history.copies.countMiss(now, id.hash) || joined.isHot
+	joined.isHot = r.history.copies.CountMiss(now, id.hash) || joined.isHot
 	joined.waiters = append(joined.waiters, request)
 	r.waiters.add(id.shardIndex, 1)
 }
@@ -83,14 +100,16 @@ func isMergeable(request *frontend.Request) bool { return !request.IsStrict && r
 
 // answerFromCopy reports whether a copy has answered request. It starts the copy's refresh if that is due.
 func (r *reader) answerFromCopy(id keyID, floor keyspace.Offset, request *frontend.Request) bool {
-	held := r.history.copies.findCopy(id.hash, request.Key)
-	if held == nil || request.ReceivedAt >= held.expiresAt || held.version < request.MinVersion || held.validAt < r.steps.GetSteppedAt() {
+	held := r.history.copies.Get(id.hash, request.Key)
+	if held == nil || !held.CanAnswer(request.ReceivedAt, r.steps.GetSteppedAt()) || held.Version < request.MinVersion || !held.Evidence.MeetsFloor(request.Floor) {
 		return false
 	}
-	if refreshAt := held.refreshAt.Load(); int64(request.ReceivedAt) >= refreshAt && held.refreshAt.CompareAndSwap(refreshAt, int64(held.expiresAt)) {
+	if held.ClaimRefresh(request.ReceivedAt) {
 		r.startFill(id, floor, request).isHot = true
 	}
-	r.outcomes.complete(request, &frontend.Result{Status: frontend.StatusOK, Exists: held.exists, Version: held.version, Value: held.value})
+	var result frontend.Result
+	held.SetResult(request.ReceivedAt, &result)
+	r.outcomes.complete(request, &result)
 	return true
 }
 
@@ -102,10 +121,10 @@ func (r *reader) startFill(id keyID, floor keyspace.Offset, request *frontend.Re
 	}
 	f := r.free[len(r.free)-1]
 	r.free = r.free[:len(r.free)-1]
-	f.id, f.isHot, f.Key = id, false, append(f.inlineKey[:0], request.Key...)
+	f.id, f.isHot, f.isHeadRead, f.Key = id, false, false, append(f.inlineKey[:0], request.Key...)
 	f.ReadOptions = native.ReadOptions{MinVersion: request.MinVersion, IsStrict: request.IsStrict, AllowsStale: request.AllowsStale}
 	f.Floor, f.Deadline = floor, r.outcomes.getDeadline(request)
-	f.IsFailover, f.IsLowPriority = request.IsFailover, request.Session.IsLowPriority()
+	f.IsFailover, f.IsLowPriority = request.IsFailover, request.IsLowPriority || request.Session.IsLowPriority()
 	if isMergeable(request) {
 		r.joinable[id.hash%fillSlotCount] = f
 	}
@@ -134,7 +153,11 @@ func (f *fill) HandleOutcome(outcome *router.Outcome) {
 	}
 	r.waiters.add(f.id.shardIndex, -len(f.waiters))
 	for _, request := range f.waiters {
-		if !r.canAnswer(request, &result, validAt, outcome.SentAt) || f.hasExpiredBefore(request, &result) {
+		if result.Code == frontend.RefusalLogReplaced && r.heads != nil && !f.isHeadRead {
+			r.startHeadRead(now, f.id, request)
+			continue
+		}
+		if !r.canAnswer(f, request, &result, validAt, outcome.SentAt) || f.hasExpiredBefore(request, &result) {
 			r.startRead(now, f.id, request)
 			continue
 		}
@@ -142,6 +165,7 @@ func (f *fill) HandleOutcome(outcome *router.Outcome) {
 			request.Session.RecordOriginRead(result.Exists)
 		}
 		r.sampleWait(now, request)
+		result.Evidence.Age = max(outcome.Evidence.Age, request.ReceivedAt.Sub(validAt))
 		r.outcomes.complete(request, &result)
 	}
 	clear(f.waiters)
@@ -164,13 +188,17 @@ func (r *reader) sampleWait(now clock.Instant, request *frontend.Request) {
 
 // acceptAnswer records result in the history, or turns it into a refusal if it could be older than an earlier answer.
 func (r *reader) acceptAnswer(f *fill, outcome *router.Outcome, validAt clock.Instant, result *frontend.Result) {
-	if !f.canLendValue(len(result.Value)) {
+	// Whoever keeps a lent value copies it, so one that is dropped for lack of memory costs no allocation.
+	if result.IsValueLent = len(f.waiters) == 1 && f.waiters[0].CopiesValue; !result.IsValueLent {
 		result.Value = bytes.Clone(result.Value)
 	}
 	if result.Source == frontend.SourceLocal && outcome.Node.Region != r.outcomes.region {
 		result.Source = frontend.SourcePeer
 	}
-	meetsFloor := result.Evidence.LogID == f.Floor.LogID && result.Evidence.AsOf >= f.Floor.Index
+	if f.isHeadRead {
+		r.heads.observeHead(f.id, f.priorLogID, keyspace.Offset{LogID: result.Evidence.LogID, Index: result.Evidence.AsOf})
+	}
+	meetsFloor := result.Evidence.MeetsFloor(f.Floor)
 	if !meetsFloor || !r.history.recordRead(outcome.ReceivedAt, validAt, f.id, f.Key, result, f.isHot && !result.IsStale) {
 		*result = makeRefusal(frontend.RefusalNoHead, reasonBelowFloor, outcome.ReceivedAt)
 	}
@@ -181,20 +209,23 @@ func (f *fill) hasExpiredBefore(request *frontend.Request, result *frontend.Resu
 	return result.Code == frontend.RefusalTimeout && f.reader.outcomes.getDeadline(request) > f.Deadline.Add(deadlineSlack)
 }
 
-// canLendValue reports whether nothing would retain a value of this size.
-func (f *fill) canLendValue(size int) bool {
-	return !f.isHot && size <= frontend.MaxCopiedValueBytes && len(f.waiters) == 1 && f.waiters[0].CopiesValue
-}
-
 // canAnswer judges a fill's result by one waiter's own start (I4). The node has
 // judged it for those that started before the fill was sent.
-func (r *reader) canAnswer(request *frontend.Request, result *frontend.Result, validAt, sentAt clock.Instant) bool {
+func (r *reader) canAnswer(f *fill, request *frontend.Request, result *frontend.Result, validAt, sentAt clock.Instant) bool {
 	switch {
 	case result.Status != frontend.StatusOK:
 		return true
 	case result.IsStale:
-		return request.AllowsStale && request.ReceivedAt <= sentAt
+		return request.AllowsStale && (request.ReceivedAt <= sentAt || f.canShareStale(request, validAt, sentAt))
 	default:
 		return request.ReceivedAt <= sentAt || request.ReceivedAt.Sub(validAt) < clock.FreshnessBound && validAt >= r.steps.GetSteppedAt()
 	}
+}
+
+// canShareStale judges a marked-stale result for a waiter that joined after sentAt. A result from the second
+// half of the fill's timeout may stand for that timeout, and the waiter then has time left for a fresh one.
+func (f *fill) canShareStale(request *frontend.Request, validAt, sentAt clock.Instant) bool {
+	r, now := f.reader, f.reader.dispatcher.GetNow()
+	isEarly := now.Sub(sentAt) < f.Deadline.Sub(now)
+	return isEarly && request.ReceivedAt.Sub(validAt) <= r.maxStaleByFamily[string(keyspace.GetFamily(f.Key))] && r.steps.GetSteppedAt() <= validAt
 }

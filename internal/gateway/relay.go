@@ -10,12 +10,13 @@ import (
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/writelink"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/router"
 )
 
 const reasonUnknownPredecessor = "an earlier write of this connection has an unknown result and could still overtake this one"
 
-// relay sends writes through cache nodes, of any region, while the gateway cannot reach the origin.
+// relay sends writes through the router: all of a sidecar's, and a gateway's while it cannot reach the origin.
 // Only one connection to a node keeps an order. So a session's writes in flight all share one, and a write is
 // acknowledged only once no earlier one of its connection can still land.
 // Its methods, except hasPendingWrite, run in the first dispatcher's turns.
@@ -24,6 +25,8 @@ type relay struct {
 	history    *history
 	outcomes   *outcomes
 	guard      *writelink.Guard
+	// heads is nil in a gateway.
+	heads *headTracker
 	// sessions maps each *frontend.Session with pending writes to its *relaySession.
 	sessions sync.Map
 	// idleSessions holds those whose last write was acknowledged within the request timeout.
@@ -55,8 +58,23 @@ type relayedWrite struct {
 	session *relaySession
 	request *frontend.Request
 	sentAt  clock.Instant
+	// priorLogID is the history's at that time, in a sidecar.
+	priorLogID keyspace.LogID
+	// isInSubmit is true while the router's Submit runs for this write.
+	isInSubmit bool
 	// result has StatusPending until the outcome.
 	result frontend.Result
+}
+
+func newRelay(options *ProxyOptions, h *history, o *outcomes, guard *writelink.Guard) *relay {
+	return &relay{dispatcher: options.Dispatchers[0], history: h, outcomes: o, guard: guard, idleSessions: map[*frontend.Session]*relaySession{}}
+}
+
+func (r *relay) hasPendingWrites() bool {
+	for range r.sessions.Range {
+		return true
+	}
+	return false
 }
 
 func (r *relay) hasPendingWrite(session *frontend.Session) bool {
@@ -141,14 +159,23 @@ func (w *relayedWrite) send(now clock.Instant) {
 		session.inFlightCount++
 		w.sentAt, session.inFlightDeadline = now, max(session.inFlightDeadline, deadline)
 		w.Operation = router.Operation{Kind: request.Operation, Key: request.Key, Value: request.Value, Deadline: deadline, Handler: w, Connection: session.connection}
-		w.ReturnsState = request.ReturnsState
+		w.ReturnsState, w.Condition = request.ReturnsState, request.Condition
+		if h := w.relay.history; w.relay.heads != nil {
+			w.priorLogID = h.getFloor(h.identifyKey(request.Key)).LogID
+		}
+		w.isInSubmit = true
 		w.relay.dispatcher.Submit(now, &w.Operation)
+		w.isInSubmit = false
 	}
 }
 
 // HandleOutcome implements router.Handler.
 func (w *relayedWrite) HandleOutcome(outcome *router.Outcome) {
 	r, session, now := w.relay, w.session, w.relay.dispatcher.GetNow()
+	if w.isInSubmit && w.Connection != nil && outcome.Code == frontend.RefusalNoRoute {
+		w.requeue(now)
+		return
+	}
 	if w.result = outcome.Result; outcome.Status == frontend.StatusUnknown {
 		session.hasUnknown = true
 		// A node before native.Version3 starts the timeout when it reads the write, which a pause can delay by another timeout.
@@ -156,6 +183,9 @@ func (w *relayedWrite) HandleOutcome(outcome *router.Outcome) {
 	}
 	if outcome.Status == frontend.StatusOK {
 		w.result.Value = bytes.Clone(outcome.Value)
+		if r.heads != nil {
+			r.heads.observeHead(r.history.identifyKey(w.Key), w.priorLogID, keyspace.Offset{LogID: outcome.Evidence.LogID, Index: unknownHeadIndex})
+		}
 		session.roundTrip = now.Sub(w.sentAt)
 		if w.Connection == nil {
 			session.connection = outcome.Connection
@@ -163,11 +193,24 @@ func (w *relayedWrite) HandleOutcome(outcome *router.Outcome) {
 	} else if outcome.Status != frontend.StatusInvalid {
 		session.connection = nil
 	}
-	if session.inFlightCount--; session.inFlightCount == 0 {
-		session.inFlightDeadline = 0
-	}
+	session.endFlight()
 	r.completeWrites(now, session)
 	session.sendWrites(now)
+}
+
+func (s *relaySession) endFlight() {
+	if s.inFlightCount--; s.inFlightCount == 0 {
+		s.inFlightDeadline = 0
+	}
+}
+
+// requeue takes back a write whose session's connection has stalled, before any later one has been sent.
+// It then waits for the writes in flight, and takes any route.
+func (w *relayedWrite) requeue(now clock.Instant) {
+	w.session.connection = nil
+	if w.session.endFlight(); !w.refuseIfExpiring(now) {
+		w.session.unsent = slices.Insert(w.session.unsent, 0, w)
+	}
 }
 
 // completeWrites returns the results that no write without an outcome precedes.

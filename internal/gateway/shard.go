@@ -7,8 +7,8 @@ import (
 
 // ShardAddresses locates the servers of one shard.
 type ShardAddresses struct {
-	Origin rpc.Address
-	Logs   []rpc.Address
+	Origins []rpc.Address
+	Logs    []rpc.Address
 }
 
 // shard holds the links to one shard's servers. Its methods run in turns of the rpc.Env.

@@ -1,14 +1,12 @@
 package gateway
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
-	"example.com/lodestar/internal/verify/knownissue"
 )
 
 const testShardCount = keyspace.ShardCount(2)
@@ -19,7 +17,7 @@ var keysByShard = [testShardCount]string{"b", "a"}
 // startShardedFixture returns a fixture, which plays shard 0, and the log and origin of shard 1.
 func startShardedFixture(t *testing.T, secondLogShard int) (f, second *fixture) {
 	address := rpc.Address{Region: "r0", HostPort: "second"}
-	f = newFixture(t, ShardAddresses{Origin: address, Logs: []rpc.Address{address}})
+	f = newFixture(t, ShardAddresses{Origins: []rpc.Address{address}, Logs: []rpc.Address{address}})
 	f.head.LogID = testLogID.WithShard(testShardCount.GetShard(0))
 	second = &fixture{backend: f.world.Start(address), head: keyspace.Offset{LogID: testLogID.WithShard(testShardCount.GetShard(secondLogShard)), Index: 5}}
 	second.backend.Listen(second)
@@ -84,27 +82,4 @@ func TestWaitersOfOneShardLeaveTheOthersReserve(t *testing.T) {
 			f.answerOperation(frontend.Result{Status: frontend.StatusRefused})
 		}
 	}
-}
-
-func TestReadThatSharesAMarkedStaleReplyEndsWithinTheBoundOfAnUnreadyShard(t *testing.T) {
-	const maxWait = 200 * time.Millisecond
-	// A node can wait for a fresh answer until 30 ms before the router's deadline.
-	const staleReplyDelay, joinDelay = maxWait - 30*time.Millisecond, 10 * time.Millisecond
-	f, second := startShardedFixture(t, 1)
-	f.nodeState = nodesNotReady
-	request, stale := frontend.Request{Key: []byte(keysByShard[1]), AllowsStale: true}, makeAnswer(second.head.Index, time.Minute)
-	stale.IsStale, stale.Evidence.LogID = true, second.head.LogID
-	f.submit(request)
-	f.world.Run(joinDelay)
-	joinedAt, joined := f.GetNow(), f.submit(request)
-	for joined.Status == frontend.StatusPending {
-		f.world.Run(f.operations[0].sentAt.Add(staleReplyDelay).Sub(f.GetNow()))
-		f.answerOperation(stale)
-	}
-	f.expectStatus(joined, frontend.StatusOK)
-	var symptom error
-	if wait := f.GetNow().Sub(joinedAt); wait > maxWait {
-		symptom = fmt.Errorf("wait = %v, expected at most %v", wait, maxWait)
-	}
-	knownissue.ExpectFailure(t, symptom)
 }

@@ -35,14 +35,13 @@ type writer struct {
 	acknowledged []acknowledgement
 }
 
-func newWriter(env rpc.Env, options *Options, h *history, o *outcomes, origin rpc.Address) *writer {
+func newWriter(env rpc.Env, options *Options, h *history, o *outcomes, origins []rpc.Address) *writer {
 	w := &writer{env: env, options: options, outcomes: o}
-	w.relay = &relay{dispatcher: options.Dispatchers[0], history: h, outcomes: o, idleSessions: map[*frontend.Session]*relaySession{}}
-	w.origin = writelink.New(env, rpc.NewLinkGroup(env), origin, options.RequestTimeout, writelink.Callbacks{
+	w.origin = writelink.New(env, origins, options.RequestTimeout, writelink.Callbacks{
 		OnSequenced: w.queueAcknowledgement, OnFailure: w.failWrite,
 	})
 	w.origin.SetMinBatchInterval(writeBatchInterval)
-	w.relay.guard, w.expiry = w.origin.Guard, rpc.NewPacer(env, flow.WheelResolution, w.expireWrites)
+	w.relay, w.expiry = newRelay(&options.ProxyOptions, h, o, w.origin.Guard), rpc.NewPacer(env, flow.WheelResolution, w.expireWrites)
 	return w
 }
 
@@ -132,9 +131,9 @@ func (w *writer) queueAcknowledgement(write writelink.Write, reply *wire.WriteRe
 		w.env.Defer(func() { w.options.runFirstTurn(w.completeAcknowledged) })
 	}
 	evidence := frontend.Evidence{LogID: reply.WrittenAt.LogID, WrittenAt: reply.WrittenAt.Index, AsOf: reply.WrittenAt.Index}
-	result := frontend.Result{Status: frontend.StatusOK, Version: reply.Version, Exists: reply.Existed, Evidence: evidence}
+	result := frontend.Result{Status: frontend.StatusOK, Version: reply.Version, Exists: reply.Existed, Evidence: evidence, IsUnmet: reply.Status == wire.WriteUnmet}
 	result.WrittenKind, result.Value = write.GetWrittenState(reply)
-	w.acknowledged = append(w.acknowledged, acknowledgement{write, result, !reply.IsRewritten && !reply.IsInvalidation})
+	w.acknowledged = append(w.acknowledged, acknowledgement{write, result, !result.IsUnmet && !reply.IsRewritten && !reply.IsInvalidation})
 }
 
 func (w *writer) completeAcknowledged(now clock.Instant) {

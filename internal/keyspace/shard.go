@@ -9,9 +9,9 @@ const (
 	// MaxShardCount is the largest number of shards in a fleet.
 	MaxShardCount  = 1 << shardIndexBits
 	shardIndexBits = 6
-	// A shard is a range of blocks, so that its slots do not depend on the partition count.
-	blockCount    = 256
-	slotsPerBlock = SlotCount / blockCount
+	// BlockCount is the number of blocks of slots. A shard is a range of blocks, so that its slots do not depend on the partition count.
+	BlockCount    = 256
+	slotsPerBlock = SlotCount / BlockCount
 )
 
 // ShardCount is the number of shards in a fleet. It is fixed when the fleet is initialized.
@@ -33,8 +33,11 @@ func (c ShardCount) GetShard(index int) Shard {
 	return Shard(int(c-1)<<shardIndexBits | index)
 }
 
+// GetBlock returns the index of the block that contains slot.
+func GetBlock(slot Slot) int { return int(slot) / slotsPerBlock }
+
 // LocateSlot returns the index of the shard that contains slot.
-func (c ShardCount) LocateSlot(slot Slot) int { return int(slot) / slotsPerBlock * int(c) / blockCount }
+func (c ShardCount) LocateSlot(slot Slot) int { return GetBlock(slot) * int(c) / BlockCount }
 
 // LocateKey returns the index of the shard that contains key.
 func (c ShardCount) LocateKey(key []byte) int { return c.LocateSlot(GetSlot(key)) }
@@ -44,7 +47,7 @@ func (c ShardCount) GetMinPartitionCount() PartitionCount {
 	if bits.OnesCount(uint(c)) == 1 {
 		return PartitionCount(c)
 	}
-	return blockCount
+	return BlockCount
 }
 
 // Shard is a contiguous range of slots with its own origin, log, admission servers and cache nodes.
@@ -74,7 +77,7 @@ func (s Shard) ContainsKey(key []byte) bool { return s.IsWhole() || s.ContainsSl
 // GetSlotRange returns the first and last slot, both inclusive.
 func (s Shard) GetSlotRange() (first, last Slot) {
 	count := int(s.GetCount())
-	getFirstSlot := func(index int) int { return (index*blockCount + count - 1) / count * slotsPerBlock }
+	getFirstSlot := func(index int) int { return (index*BlockCount + count - 1) / count * slotsPerBlock }
 	return Slot(getFirstSlot(s.GetIndex())), Slot(getFirstSlot(s.GetIndex()+1) - 1)
 }
 

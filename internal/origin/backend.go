@@ -14,12 +14,12 @@ const typicalRecordOverhead = 20
 
 // OutboxStore holds the records that are not known to be sequenced. Its methods may block.
 type OutboxStore interface {
-	// LoadOutbox is called once, before any other method.
+	// LoadOutbox is called at the start of each run, and overlaps no other call.
 	LoadOutbox() (Outbox, error)
 	// EnableWrites is called once the log has shown that the store is current. It precedes
-	// every change but that of the settings, and overlaps no other call.
+	// every change but that of the settings, and overlaps no other call. A repeated call does nothing.
 	EnableWrites() error
-	// TrimOutbox discards the batches that end at or before a sequenced index.
+	// TrimOutbox applies to the rows, and then discards, the batches that end at or before a sequenced index.
 	// The trim need not be durable. Calls never overlap.
 	TrimOutbox(through keyspace.Index) error
 }
@@ -30,7 +30,7 @@ type Backend interface {
 	OutboxStore
 	// Commit applies writes in order, together with their outbox records, as one
 	// durable transaction. It sets the result fields of each write and returns
-	// the new records. After an error the outcome is unknown.
+	// the new records, of which there is at least one. After an error the outcome is unknown.
 	Commit(writes []Write) ([]Batch, error)
 	// CommitNoOp is a Commit of one record from BuildNoOpBatch.
 	CommitNoOp() ([]Batch, error)
@@ -59,12 +59,18 @@ type Write struct {
 	Deadline clock.Instant
 	// ReturnsState asks an ExternalBackend for the Outcome's RewrittenValue.
 	ReturnsState bool
+	// Condition may be nil.
+	Condition *keyspace.Condition
 
 	// Backend.Commit sets the remaining fields.
 	Version keyspace.Version
 	Index   keyspace.Index
 	// Existed reports, for a delete, whether the key had a value.
 	Existed bool
+	// IsUnmet is set if the key did not meet Condition. Version and Index are then the key's.
+	IsUnmet bool
+	// IsPostponed is set by ExternalBackend.ApplyWrites.
+	IsPostponed bool
 }
 
 // GetKind returns what the write says about its key.
@@ -101,6 +107,9 @@ type Batch struct {
 	First, Last keyspace.Index
 	// Records is a sequence that wire.AppendRecord built.
 	Records []byte
+	// Supplement holds what a store needs besides the records. It is published only if Commit is not zero.
+	Supplement []byte
+	Commit     wire.CommitRange
 }
 
 // maxPublishedBytes is the size from which a Batch is published in parts. Only the discard of a family with a long name reaches it.
@@ -112,8 +121,8 @@ func (b Batch) splitRecords() (parts []Batch) {
 	for rest := b.Records; len(b.Records) > maxPublishedBytes && len(rest) > 0; {
 		rest, _ = wire.ParseRecord(rest, &record) // The log rejects a malformed remainder.
 		if size := len(b.Records) - len(rest); size >= maxBatchBytes && len(rest) > 0 {
-			parts = append(parts, Batch{First: b.First, Last: record.Index, Records: b.Records[:size]})
-			b.First, b.Records = record.Index+1, rest
+			parts = append(parts, Batch{First: b.First, Last: record.Index, Records: b.Records[:size], Supplement: b.Supplement, Commit: b.Commit})
+			b.First, b.Records, b.Supplement = record.Index+1, rest, nil
 		}
 	}
 	return append(parts, b)
@@ -124,7 +133,7 @@ func (b Batch) splitRecords() (parts []Batch) {
 // of 0 every write does, deletes included.
 func BuildBatches(writes []Write, inlineLimit int) []Batch {
 	var batches []Batch
-	remainingBytes := 0
+	remainingBytes, omittedBytes := 0, 0
 	for index := range writes {
 		remainingBytes += len(writes[index].Key) + min(len(writes[index].Value), inlineLimit) + typicalRecordOverhead
 	}
@@ -137,11 +146,13 @@ func BuildBatches(writes []Write, inlineLimit int) []Batch {
 		} else if !write.IsDelete {
 			record.Value = write.Value
 		}
-		if len(batches) == 0 || len(batches[len(batches)-1].Records) >= maxBatchBytes {
+		if len(batches) == 0 || len(batches[len(batches)-1].Records)+omittedBytes >= maxBatchBytes {
+			omittedBytes = 0
 			size := min(max(remainingBytes, 0), maxBatchBytes+maxBatchBytes/8)
 			batches, remainingBytes = append(batches, Batch{First: write.Index, Records: make([]byte, 0, size)}), remainingBytes-maxBatchBytes
 		}
 		batch := &batches[len(batches)-1]
+		omittedBytes += len(write.Value) - len(record.Value) // They count towards the batch's supplement.
 		batch.Last, batch.Records = write.Index, wire.AppendRecord(batch.Records, &record)
 	}
 	return batches

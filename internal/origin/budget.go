@@ -12,9 +12,12 @@ import (
 
 const (
 	// loweringDelay lets the reads of the previous budget leave the sliding second.
-	loweringDelay  = wire.BudgetWindow
-	saveRetryDelay = 5 * time.Millisecond
+	loweringDelay      = wire.BudgetWindow
+	saveRetryDelay     = 5 * time.Millisecond
+	replicationTimeout = 3 * time.Second
 )
+
+var errBudgetNotReplicated = fmt.Errorf("the active replica applies the budget, but the log has not committed it after %v, so a failover may undo it", replicationTimeout)
 
 // budgetState tracks changes of the budget. The shares sum to settings.budget.
 // Server.options.Budget becomes the shard's budget in force, which no sliding second that ends
@@ -22,6 +25,10 @@ const (
 type budgetState struct {
 	settings                          settings
 	isSaving, isAwaitingConfirmations bool
+	// unreplicatedReplies answer the changes that wait for record, in order.
+	unreplicatedReplies []func(error)
+	// audited is the last budget that this run has given the Auditor.
+	audited int
 	// changeCount invalidates the timer of an earlier lowering.
 	changeCount int
 	// record is that of the last lowering, or nil if this run has needed none.
@@ -69,7 +76,7 @@ func (s *Server) startRun() (previousRunID uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	current := settings{runID: s.env.Random().Uint64() | 1, budget: s.options.Shard.GetPart(s.options.Budget), configuredBudget: s.options.Budget}
+	current := settings{runID: s.runID, budget: s.options.Shard.GetPart(s.options.Budget), configuredBudget: s.options.Budget}
 	if previous.configuredBudget == current.configuredBudget {
 		current.budgetHistory = previous.budgetHistory
 	} else if previous.configuredBudget != 0 {
@@ -97,12 +104,32 @@ func (s *Server) SetBudget(fleetBudget int, done func(error)) {
 	switch err := cmp.Or(CheckFleetBudget(fleetBudget, s.options.Shard.GetCount()), s.failure); {
 	case err != nil:
 		done(err)
+	case s.isStandby():
+		done(ErrStandby)
 	case s.drain.isStarted:
 		done(errDraining)
 	case s.budget.isSaving:
-		s.env.After(saveRetryDelay, func() { s.SetBudget(fleetBudget, done) })
+		s.processEnv.After(saveRetryDelay, func() { s.SetBudget(fleetBudget, done) })
 	default:
-		s.changeBudget(fleetBudget, s.newRevision(&s.budget.settings), done)
+		s.changeBudget(fleetBudget, s.newRevision(&s.budget.settings), s.replyOnceReplicated(s.failAtEndOfRun(done)))
+	}
+}
+
+// replyOnceReplicated delays the success of a change until a successor would have it. done takes only its first call.
+func (s *Server) replyOnceReplicated(done func(error)) func(error) {
+	return func(err error) {
+		if err != nil || !s.options.HasStandbys() {
+			done(err)
+			return
+		}
+		s.budget.unreplicatedReplies = append(s.budget.unreplicatedReplies, done)
+		s.env.After(replicationTimeout, func() { done(errBudgetNotReplicated) })
+	}
+}
+
+func (s *Server) replyToBudgetChanges() {
+	for b := &s.budget; len(b.unreplicatedReplies) > 0 && !s.isBudgetAwaitingLog(); b.unreplicatedReplies = b.unreplicatedReplies[1:] {
+		b.unreplicatedReplies[0](nil)
 	}
 }
 
@@ -121,7 +148,7 @@ func (s *Server) changeBudget(fleetBudget int, revision uint64, done func(error)
 
 func (s *Server) applyBudgetChange(next settings) {
 	s.options.Logger.Info("budget changed", "previous_budget", s.budget.settings.budget, "budget", next.budget)
-	if next.budget < s.budget.settings.budget {
+	if next.budget < s.budget.settings.budget || s.options.HasStandbys() {
 		s.requestBudgetRecord()
 	}
 	s.applySettings(next, max(next.budget, s.options.Budget))
@@ -154,10 +181,10 @@ func (s *Server) applySettings(next settings, budgetInForce int) {
 }
 
 // advanceLowering puts a lower budget in force once the reads that used the
-// higher one have left the sliding second. They all precede the confirmations.
+// higher one have left the sliding second. They all precede the confirmations, and the end of the predecessor's lease.
 func (s *Server) advanceLowering() {
 	b := &s.budget
-	if changeCount := b.changeCount; b.isAwaitingConfirmations && s.shares.isResizeConfirmed() {
+	if changeCount := b.changeCount; b.isAwaitingConfirmations && s.shares.isResizeConfirmed() && s.isOnlyReader() {
 		b.isAwaitingConfirmations = false
 		s.env.After(loweringDelay, func() { s.finishLowering(changeCount) })
 	}
@@ -180,5 +207,9 @@ func (s *Server) finishLowering(changeCount int) {
 
 func (s *Server) enforceBudget(budget int) {
 	s.options.Budget = budget
-	s.options.Auditor.SetBudget(s.env.Now(), budget)
+	// The audits of all replicas together give the budget's history, to which a standby's settings do not belong.
+	if isActive := !s.options.HasStandbys() || s.publisher != nil && s.publisher.epoch.granted > 0; isActive && budget != s.budget.audited {
+		s.budget.audited = budget
+		s.options.Auditor.SetBudget(s.env.Now(), budget)
+	}
 }

@@ -68,6 +68,9 @@ func (s *Server) GetKnownBudget() wire.BudgetState {
 	if s.HasMissedReduction() {
 		return s.exchange.reduction
 	}
+	if s.isStandby() { // Its settings may be outdated.
+		return wire.BudgetState{}
+	}
 	return s.budget.settings.getFleetState(s.options.Shard)
 }
 

@@ -33,6 +33,8 @@ type ExternalBackend interface {
 	// ApplyWrites sends writes to the database in order, each at most once. Calls
 	// never overlap. The function that it returns waits for their records, and
 	// returns an outcome for each write. It may overlap later calls.
+	//
+	// If writes prove slow, it takes only a prefix: MinTakenWrites or more, unless the Deadline of an earlier one requires fewer. The others get IsPostponed and no outcome.
 	ApplyWrites(writes []Write) (await func() []Outcome)
 }
 
@@ -52,6 +54,8 @@ var ErrInvalidKey = errors.New("invalid key")
 type ReadResult struct {
 	Row Row
 	Err error
+	// RowCount is the number of rows that the database read for a list, and 0 for any other key.
+	RowCount int
 }
 
 // Outcome is the result of one write to an ExternalBackend.
@@ -62,6 +66,8 @@ type Outcome struct {
 	Reason  string
 	Version keyspace.Version
 	Index   keyspace.Index
+	// AwaitedIndex must be sequenced too before the reply.
+	AwaitedIndex keyspace.Index
 	// Existed reports whether the key had a value.
 	Existed bool
 	// IsRewritten means that the key's new state differs from the written bytes.
@@ -72,22 +78,30 @@ type Outcome struct {
 }
 
 // PublishCommit takes the records of one durable commit of an ExternalBackend.
-func (s *Server) PublishCommit(batches []Batch) { s.publisher.publishBatches(batches) }
+func (s *Server) PublishCommit(batches []Batch) {
+	if !s.env.hasEnded {
+		s.publisher.publishBatches(batches)
+	}
+}
 
-// GetUnsequencedBytes returns the size of the records that wait for the log.
+// GetUnsequencedBytes returns the size of the commits that wait for the log.
 func (s *Server) GetUnsequencedBytes() (size int) {
 	for _, batch := range s.publisher.batches {
-		size += len(batch.Records)
+		size += len(batch.Records) + len(batch.Supplement)
 	}
 	return size
 }
 
 // CheckAvailable is CheckReady, and also fails while the disk is stalled or an external database is unavailable.
+// A standby is available if it could take over.
 func (s *Server) CheckAvailable() error {
 	if s.options.CheckDisk != nil {
 		if err := s.options.CheckDisk(); err != nil {
 			return err
 		}
+	}
+	if s.failure == nil && s.isStandby() {
+		return s.election.checkStandby()
 	}
 	if s.external == nil {
 		return s.CheckReady()
@@ -106,7 +120,7 @@ func (s *Server) setBackend(backend OutboxStore, logID keyspace.LogID) error {
 	default:
 		return fmt.Errorf("backend is a %T, expected a Backend or an ExternalBackend", backend)
 	}
-	if logID.NeedsProgress() != (s.external != nil) {
+	if logID != 0 && logID.NeedsProgress() != (s.external != nil) {
 		return fmt.Errorf("log %016x was created for another kind of origin: run lodestar create-log", uint64(logID))
 	}
 	return nil
@@ -143,7 +157,7 @@ func readExternalRows(backend ExternalBackend, reads []*read, reserve ReserveFun
 	}
 	for index, result := range backend.ReadRows(keys, reserve) {
 		current := reads[index]
-		current.row, current.err = result.Row, result.Err
+		current.row, current.err, current.rowCount = result.Row, result.Err, uint32(result.RowCount)
 		if result.Err == nil && result.Row.Kind == keyspace.KindInvalidated {
 			current.err = fmt.Errorf("the value of %q exceeds the limit of %d bytes", current.key, keyspace.MaxValueBytes)
 		}

@@ -7,12 +7,13 @@ import (
 
 type metrics struct {
 	sequencedWrites, refusedWrites prometheus.Counter
+	unmetWrites                    prometheus.Counter
 	answeredReads, refusedReads    prometheus.Counter
 	scannedRows                    prometheus.Counter
 	rewinds, takeovers             prometheus.Counter
 	committedIndex, sequencedIndex prometheus.Gauge
 	backlogWrites, sessions        prometheus.Gauge
-	epoch                          prometheus.Gauge
+	epoch, isActive                prometheus.Gauge
 	commitSeconds                  prometheus.Histogram
 }
 
@@ -30,6 +31,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return &metrics{
 		sequencedWrites: writes.WithLabelValues("sequenced"),
 		refusedWrites:   writes.WithLabelValues("refused"),
+		unmetWrites:     writes.WithLabelValues("condition_failed"),
 		answeredReads:   reads.WithLabelValues("answered"),
 		refusedReads:    reads.WithLabelValues("refused"),
 		scannedRows:     newCounter("scanned_rows_total", "Rows that were read to warm the cache nodes."),
@@ -37,7 +39,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		takeovers:       newCounter("share_takeovers_total", "Silent sessions that were closed to grant their shares to others."),
 		committedIndex:  newGauge("committed_index", "Last index that is durable at the origin."),
 		sequencedIndex:  newGauge("sequenced_index", "Last index that is known to be committed in the log."),
-		epoch:           newGauge("epoch", "Epoch that the log has committed for this process, or 0 before it has one."),
+		epoch:           newGauge("epoch", "Epoch that the log has committed for this process, or 0 while it has none."),
+		isActive:        newGauge("active", "1 if this process serves the shard, and 0 on a standby."),
 		backlogWrites:   newGauge("backlog_writes", "Writes that are accepted and not yet sequenced."),
 		sessions:        newGauge("sessions", "Open sessions of admission servers."),
 		commitSeconds: factory.NewHistogram(prometheus.HistogramOpts{

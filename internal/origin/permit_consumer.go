@@ -48,7 +48,10 @@ func (b *permitConsumer) countUsablePermits() (count int) {
 
 func (b *permitConsumer) AcquirePermits(minCount, count int) {
 	b.isNeeded = true
-	sessions := b.server.shares.sessions
+	// A standby admission server has no permits. With a part of each request left to it, the pages of a scan would not grow.
+	sessions := slices.DeleteFunc(slices.Clone(b.server.shares.sessions), func(provider *session) bool {
+		return !slices.ContainsFunc(b.server.shares.shares, func(held share) bool { return held.holder == provider })
+	})
 	divideAmongSessions := func(count int) int { return (count + len(sessions) - 1) / len(sessions) }
 	shortfall := minCount - b.countUsablePermits()
 	for _, provider := range sessions {

@@ -20,6 +20,9 @@ const (
 	resendTickCount = 5
 	// electionTickCount exceeds the duration of an election.
 	electionTickCount = 10
+	// trimRecordCount is the number of sequenced records from which their trim does not wait for the tick.
+	// A large trim would delay the commit that follows it in Pebble.
+	trimRecordCount = 4096
 	// rejectionMargin is how much longer than the round trip the rejections of
 	// records that were sent before a rewind are expected to take. The log finds a
 	// gap only when it applies the records, a Raft commit after receiving them.
@@ -28,8 +31,9 @@ const (
 
 // replica is the publisher's view of one log replica.
 type replica struct {
-	link     *rpc.Link
-	isLeader bool
+	link *rpc.Link
+	// isLeader is reportsLeader in a state that counts for this run.
+	isLeader, reportsLeader bool
 	// hasReportedBudget applies to the current connection.
 	hasReportedBudget bool
 	// sent is the last index that was sent since rewoundAt.
@@ -39,6 +43,8 @@ type replica struct {
 	connectionCount int
 	// progressQueryID, unless 0, is that of the last ProgressQuery of this turn.
 	progressQueryID uint64
+	// unconfirmedTickCount counts the ticks since its last linearizable reply.
+	unconfirmedTickCount int
 }
 
 // publisher sends the outbox to the log. It publishes to every replica that
@@ -71,9 +77,11 @@ func newPublisher(server *Server, outbox Outbox, storedEpoch wire.OriginEpoch) *
 	for _, address := range server.options.Logs {
 		r := new(replica)
 		r.link = rpc.NewLink(server.env, address, rpc.LinkCallbacks{
-			OnConnect:    func() { p.handleConnect(r) },
-			OnMessage:    func(message wire.Message) { p.handleMessage(r, message) },
-			OnDisconnect: func() { r.isLeader, r.hasReportedBudget, r.connectionCount = false, false, r.connectionCount+1 },
+			OnConnect: func() { p.handleConnect(r) },
+			OnMessage: func(message wire.Message) { p.handleMessage(r, message) },
+			OnDisconnect: func() {
+				r.isLeader, r.reportsLeader, r.hasReportedBudget, r.connectionCount = false, false, false, r.connectionCount+1
+			},
 		})
 		p.replicas = append(p.replicas, r)
 	}
@@ -98,7 +106,7 @@ func (p *publisher) publishBatches(batches []Batch) {
 }
 
 func (p *publisher) sendBatches(r *replica) {
-	if !r.isLeader {
+	if !r.isLeader || p.server.drain.hasResigned {
 		return
 	}
 	for _, batch := range p.batches[p.findBatchAfter(r.sent):] {
@@ -106,7 +114,13 @@ func (p *publisher) sendBatches(r *replica) {
 			return
 		}
 		first := keyspace.Offset{LogID: p.logID, Index: batch.First}
-		r.link.Send(&wire.Publish{First: first, Count: uint32(batch.Last - batch.First + 1), Records: batch.Records, Epoch: p.epoch.held})
+		publish := &wire.Publish{First: first, Count: uint32(batch.Last - batch.First + 1), Records: batch.Records, Epoch: p.epoch.held}
+		if !batch.Commit.IsZero() {
+			publish.Commit, publish.Supplement = batch.Commit, batch.Supplement
+		}
+		if r.link.Send(publish); batch.Commit.First == p.sequenced+1 && batch.First > batch.Commit.First {
+			p.stalledTickCount = 0 // The log takes no part of a commit before its end.
+		}
 		r.sent = batch.Last
 	}
 }
@@ -127,7 +141,7 @@ func (p *publisher) handleConnect(r *replica) {
 func (p *publisher) queryReplica(r *replica) {
 	switch {
 	case r.link.GetVersion() >= wire.Version4:
-		r.link.Send(&wire.EpochQuery{RunID: p.getRunID(), SentAt: int64(p.server.env.Now())})
+		r.link.Send(&wire.EpochQuery{RunID: p.getRunID(), SentAt: int64(p.server.env.Now()), Replica: p.server.buildReport()})
 	case p.isVerified:
 	case p.logID.NeedsProgress():
 		r.link.Send(&wire.StartupQuery{})
@@ -146,14 +160,20 @@ func (p *publisher) queryState(r *replica) {
 func (p *publisher) handleMessage(r *replica, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.HeadReply: // A log with a replica of 774188c has no epoch.
-		p.handleEpochReply(&wire.EpochReply{Head: message.Head})
+		p.handleEpochReply(r, &wire.EpochReply{Head: message.Head})
 	case *wire.EpochReply:
-		p.handleEpochReply(message)
+		p.handleEpochReply(r, message)
+	case *wire.CommitReply:
+		if f := p.server.follower; f != nil {
+			f.handleCommits(r, message)
+		}
 	case *wire.PublishState:
 		p.handleState(r, message)
 	case *wire.BudgetState:
 		p.server.ReportBudget(*message)
-		r.hasReportedBudget = r.link.Send(new(p.server.GetKnownBudget()))
+		if !p.server.isStandby() { // It asks again once it is active.
+			r.hasReportedBudget = r.link.Send(new(p.server.GetKnownBudget()))
+		}
 	case *wire.ProgressQuery:
 		if p.isVerified {
 			p.handleProgressQuery(r, message.ID)
@@ -175,7 +195,7 @@ func (p *publisher) checkLogOffset(offset keyspace.Offset) error {
 
 func (p *publisher) handleState(r *replica, state *wire.PublishState) {
 	wasLeader := r.isLeader
-	r.isLeader = state.IsLeader
+	r.isLeader, r.reportsLeader = state.IsLeader, state.IsLeader
 	if !state.IsLeader && state.Committed.LogID != p.logID {
 		return // a replica that is rejoining from an empty or unrelated disk
 	}
@@ -213,7 +233,9 @@ func (p *publisher) advanceSequenced(index keyspace.Index) {
 	}
 	p.sequenced, p.stalledTickCount = index, 0
 	p.batches = slices.Delete(p.batches, 0, p.findBatchAfter(index))
-	p.server.handleSequenced()
+	if p.server.handleSequenced(); p.sequenced-p.trimmed >= trimRecordCount {
+		p.trimOutbox()
+	}
 }
 
 func (p *publisher) handleTick() {
@@ -225,18 +247,24 @@ func (p *publisher) handleTick() {
 	}
 	isStalled := p.stalledTickCount >= resendTickCount
 	for _, r := range p.replicas {
-		if r.isLeader && r.link.GetState() == rpc.LinkUp {
+		if r.unconfirmedTickCount++; r.isLeader && r.link.GetState() == rpc.LinkUp {
 			p.leaderlessTickCount = 0
 			if isStalled {
 				p.rewindReplica(r)
 			}
 		}
 		p.sendBatches(r)
+	}
+	p.queryReplicas()
+	p.trimOutbox()
+}
+
+func (p *publisher) queryReplicas() {
+	for _, r := range p.replicas {
 		if r.link.GetBufferedBytes() <= maxUnsentBytes {
 			p.queryReplica(r)
 		}
 	}
-	p.trimOutbox()
 }
 
 func (p *publisher) trimOutbox() {

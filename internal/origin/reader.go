@@ -39,6 +39,8 @@ type read struct {
 	requester
 	key    []byte
 	isSlow bool
+	// rowCount is wire.OriginReadReply.RowCount.
+	rowCount uint32
 	// asOf is the last commit that had returned when the read arrived. The row is
 	// read later, so it is either the key's version through asOf or a newer one.
 	// The reply waits until minAsOf is sequenced.
@@ -56,14 +58,19 @@ type reader struct {
 	arrived []*read
 	// waiting holds the reads whose latency has passed and whose version is not sequenced.
 	waiting      []*read
+	held         []heldRead
 	pendingCount int
 	memory       readMemory
 }
 
 func (r *reader) handleRead(conn rpc.Conn, request *wire.OriginRead) {
 	env, client := r.server.env, requester{conn: conn, id: request.ID}
+	if r.server.options.HasStandbys() && r.server.CheckConfirmed() != nil {
+		r.holdRead(conn, request)
+		return
+	}
 	if err := r.admitRead(conn, request); err != nil {
-		r.refuseRead(client, err)
+		r.refuseRead(client, 0, err)
 		return
 	}
 	if len(r.arrived) == 0 {
@@ -153,17 +160,17 @@ func (r *reader) tryReply(current *read) bool {
 		if r.server.external == nil && !errors.Is(current.err, ErrReadMemory) { // An external backend logs each cause once.
 			r.server.options.Logger.Error("row read failed", "error", current.err)
 		}
-		r.refuseRead(current.requester, current.err)
+		r.refuseRead(current.requester, current.rowCount, current.err)
 	case !isSequenced && r.server.env.Now() < current.deadline:
 		return false
 	case !isSequenced:
-		r.refuseRead(current.requester, errNotSequenced)
+		r.refuseRead(current.requester, current.rowCount, errNotSequenced)
 	case current.conn.GetBufferedBytes() > getMaxUnsentBytes(row.Value):
-		r.refuseRead(current.requester, errSessionBacklog)
+		r.refuseRead(current.requester, current.rowCount, errSessionBacklog)
 	default:
 		r.server.metrics.answeredReads.Inc()
 		current.conn.Send(&wire.OriginReadReply{
-			ID: current.id, Kind: row.Kind, Version: row.Version, Value: row.Value,
+			ID: current.id, Kind: row.Kind, Version: row.Version, Value: row.Value, RowCount: current.rowCount,
 			// A successor could change the key at any index that is not sequenced, or since the last confirmation (I10).
 			Evidence: wire.Evidence{
 				LogID: r.server.publisher.logID, WrittenAt: row.Index, AsOf: min(max(current.asOf, row.Index), r.server.publisher.sequenced),
@@ -183,7 +190,7 @@ func getMaxUnsentBytes(value []byte) int {
 	return maxUnsentReplyBytes
 }
 
-func (r *reader) refuseRead(client requester, cause error) {
+func (r *reader) refuseRead(client requester, rowCount uint32, cause error) {
 	r.server.metrics.refusedReads.Inc()
-	client.conn.Send(&wire.OriginReadReply{ID: client.id, Reason: cause.Error(), IsInvalidKey: errors.Is(cause, ErrInvalidKey)})
+	client.conn.Send(&wire.OriginReadReply{ID: client.id, Reason: cause.Error(), IsInvalidKey: errors.Is(cause, ErrInvalidKey), RowCount: rowCount})
 }

@@ -16,6 +16,7 @@ import (
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/originlink"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin/scanner"
 )
@@ -33,6 +34,11 @@ type Options struct {
 	Address string
 	// Logs lists every log replica.
 	Logs []rpc.Address
+	// Replicas lists the shard's origin replicas in order of preference, and ReplicaIndex selects this one. It may be empty for a single origin.
+	Replicas     []ReplicaAddress
+	ReplicaIndex int
+	// LockID is the wire.DirectoryLock.ID of the origin's directory, or 0. It shows that an earlier holder of that lock has ended.
+	LockID uint64
 	// Peers lists the origins of the other shards.
 	Peers []rpc.Address
 	// StartWallTime is the wall-clock time of NewServer. It only orders changes of the budget.
@@ -51,6 +57,8 @@ type Options struct {
 	Auditor  Auditor
 	Settings SettingsStore
 	Epochs   EpochStore
+	// ReplicaStore is required if there are standbys.
+	ReplicaStore ReplicaStore
 	// CheckDisk, unless nil, returns an error while the disk is stalled. It must not block.
 	CheckDisk func() error
 	// ScanSource supplies the rows that warm the cache nodes.
@@ -67,6 +75,8 @@ func (o *Options) Validate() error {
 	switch {
 	case len(o.Logs) == 0:
 		return errors.New("no log replica is listed, expected at least 1")
+	case o.HasStandbys() && (o.ReplicaIndex < 0 || o.ReplicaIndex >= len(o.Replicas)):
+		return fmt.Errorf("replica index is %d, expected 0 to %d", o.ReplicaIndex, len(o.Replicas)-1)
 	case o.Latency < 0 || o.SlowLatency < 0:
 		return fmt.Errorf("latency is %v and slow latency is %v, expected at least 0", o.Latency, o.SlowLatency)
 	case !(o.SlowShare >= 0 && o.SlowShare <= 1):
@@ -89,26 +99,28 @@ type writePath interface {
 
 // Server is the origin's state machine. Its methods are called in turns.
 type Server struct {
-	env    rpc.Env
-	outbox OutboxStore
+	// processEnv outlives each run's env.
+	processEnv rpc.Env
+	outbox     OutboxStore
 	// One of backend and external is nil.
 	backend  Backend
 	external ExternalBackend
 	options  Options
-	metrics  *metrics
-	failure  error
+	// configuredBudget is the original of options.Budget.
+	configuredBudget int
+	metrics          *metrics
+	failure          error
 
-	publisher      *publisher
-	writer         writePath
-	reader         *reader
-	shares         *shareTable
 	scanner        *scanner.Scanner
 	permitConsumer permitConsumer
-	budget         budgetState
-	exchange       *budgetExchange
 	startedAt      clock.Instant
-	drain          drain
-	writerConns    connSet
+	announcer      originlink.Announcer
+	// isExiting is set by BeginDrain.
+	isExiting bool
+	// retiredConns have used an ended run, or have sent a write to a standby.
+	retiredConns connSet
+	returnDelay  returnDelay
+	run
 }
 
 // NewServer loads the outbox of backend, which blocks, and starts connecting to
@@ -118,42 +130,22 @@ func NewServer(env rpc.Env, backend OutboxStore, options Options) (*Server, erro
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	outbox, err := backend.LoadOutbox()
-	if err != nil {
-		return nil, fmt.Errorf("load the outbox: %w", err)
-	}
-	if err := outbox.TrimPoint.LogID.CheckShard(options.Shard); err != nil {
-		return nil, fmt.Errorf("the origin's data is not this shard's: %w", err)
-	}
-	storedEpoch, hasRemotePredecessor, err := options.Epochs.LoadEpoch()
-	if err != nil {
-		return nil, fmt.Errorf("load the origin's epoch: %w", err)
-	}
-	s := &Server{env: env, outbox: backend, options: options, metrics: newMetrics(options.Registerer)}
-	if err := s.setBackend(backend, outbox.TrimPoint.LogID); err != nil {
-		return nil, err
-	}
-	s.shares = &shareTable{shares: make([]share, shareCount), logger: options.Logger, metrics: s.metrics}
-	s.startedAt, s.exchange = env.Now(), newBudgetExchange(s)
-	if s.shares.resumableRunID, err = s.startRun(); err != nil {
-		return nil, fmt.Errorf("load the origin's settings: %w", err)
-	}
-	s.reader = &reader{server: s}
+	s := &Server{processEnv: env, outbox: backend, options: options, configuredBudget: options.Budget, metrics: newMetrics(options.Registerer), startedAt: env.Now()}
 	s.permitConsumer = permitConsumer{server: s}
 	s.scanner = scanner.New(env, scanner.Options{Host: s, Source: options.ScanSource, Permits: &s.permitConsumer, ScannedRows: s.metrics.scannedRows, Logger: options.Logger})
-	s.publisher = newPublisher(s, outbox, storedEpoch)
-	s.publisher.epoch.hasRemotePredecessor = hasRemotePredecessor
-	rpc.Repeat(env, tickInterval, s.handleTick)
+	if err := s.beginRun(); err != nil {
+		return nil, err
+	}
 	return s, nil
 }
 
-// enableWrites makes the store writable and saves this run's settings, and epoch unless it is 0. It then calls onSuccess in a turn.
-// It must not overlap a call of saveSettings.
-func (s *Server) enableWrites(epoch wire.OriginEpoch, onSuccess func()) {
+// enableWrites makes the store writable, saves this run's settings, and holder unless its epoch is 0, and activates
+// the backend. It then calls onSuccess in a turn. It must not overlap a call of saveSettings.
+func (s *Server) enableWrites(holder StoredHolder, onSuccess func()) {
 	var err error
 	encoded := wire.Append(nil, &s.budget.settings)
-	s.budget.isSaving = true
-	isWritable, hasRemotePredecessor := s.publisher.isVerified, s.publisher.epoch.hasRemotePredecessor
+	s.budget.isSaving, s.isBackendActive = true, true
+	isWritable := s.publisher.isVerified
 	s.env.Go(func() {
 		if !isWritable {
 			err = s.outbox.EnableWrites()
@@ -161,8 +153,11 @@ func (s *Server) enableWrites(epoch wire.OriginEpoch, onSuccess func()) {
 		if err == nil {
 			err = s.options.Settings.SaveSettings(encoded)
 		}
-		if err == nil && epoch != 0 {
-			err = s.options.Epochs.SaveEpoch(epoch, hasRemotePredecessor)
+		if err == nil && holder.Epoch != 0 {
+			err = s.options.Epochs.SaveEpoch(holder)
+		}
+		if err == nil {
+			err = s.getReplicated().Activate(holder.Epoch)
 		}
 	}, func() {
 		s.budget.isSaving = false
@@ -178,10 +173,16 @@ var errStarting = errors.New("origin is waiting for the log's head")
 
 // CheckReady returns an error unless the server accepts requests.
 func (s *Server) CheckReady() error {
-	if s.failure == nil && !s.publisher.isVerified {
+	switch {
+	case s.failure != nil:
+		return s.failure
+	case s.isStandby():
+		return ErrStandby
+	case !s.publisher.isVerified:
 		return s.publisher.describeStart()
+	default:
+		return nil
 	}
-	return s.failure
 }
 
 // checkKey rejects a key of another shard. Its writes are in another log, so this
@@ -200,18 +201,25 @@ func (s *Server) GetSequenced() keyspace.Index { return s.publisher.sequenced }
 func (s *Server) HandleMessage(conn rpc.Conn, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Write:
-		s.writerConns.add(conn)
+		if s.writerConns.add(conn); s.isStandby() {
+			s.retireConn(conn, replyLinger)
+		}
 		s.writer.handleWrite(conn, message)
+	case *wire.ActivationQuery:
+		s.announcer.HandleQuery(conn)
 	case *wire.OriginRead:
 		s.reader.handleRead(conn, message)
 	case *wire.ScanRequest:
 		s.scanner.HandleRequest(conn, message)
+	case *wire.RowsQuery:
+		s.handleRowsQuery(conn, message)
 	case *wire.PermitLoan:
 		s.permitConsumer.handleLoan(conn, message)
 	case *wire.BudgetState:
 		s.exchange.handleHolderState(conn, message)
 	case *wire.ShareQuery:
-		if s.ReportBudget(message.Budget); s.mayGrantShares(conn) && !s.exchange.isBudgetUnknown() {
+		if s.ReportBudget(message.Budget); s.mayGrantShares(conn, message) && !s.exchange.isBudgetUnknown() {
+			s.shares.isLimitedToResumed = s.publisher.mayPredecessorRead()
 			s.shares.handleQuery(conn, message)
 		}
 	default:
@@ -221,23 +229,30 @@ func (s *Server) HandleMessage(conn rpc.Conn, message wire.Message) {
 	}
 }
 
-// mayGrantShares admits a new session only under a confirmed epoch (I10), and once no other origin reads. The
-// others keep their shares through an outage of the log, during which their reads are refused.
-func (s *Server) mayGrantShares(conn rpc.Conn) bool {
-	return s.CheckConfirmed() == nil && !s.publisher.mayPredecessorRead() || s.CheckReady() == nil && s.shares.findSession(conn) >= 0
+// mayGrantShares admits a new session only under a confirmed epoch (I10), and once no other origin reads or if it resumes
+// its shares. The others keep their shares through an outage of the log, during which their reads are refused.
+func (s *Server) mayGrantShares(conn rpc.Conn, query *wire.ShareQuery) bool {
+	isExclusive := s.shares.isResumption(query) || !s.publisher.mayPredecessorRead()
+	return s.CheckConfirmed() == nil && isExclusive || s.CheckReady() == nil && s.shares.findSession(conn) >= 0
 }
 
 // HandleClose implements rpc.Handler.
 func (s *Server) HandleClose(conn rpc.Conn, _ error) {
 	s.shares.removeSession(conn)
 	s.writerConns.remove(conn)
+	s.retiredConns.remove(conn)
+	s.announcer.HandleClose(conn)
 	s.exchange.holders.remove(conn)
 }
 
 func (s *Server) handleTick() {
 	s.publisher.handleTick()
+	if s.election != nil {
+		s.election.handleTick()
+	}
 	s.writer.handleTick()
 	s.reader.replyToWaitingReads()
+	s.reader.releaseHeldReads()
 	s.shares.handleTick()
 	s.permitConsumer.handleTick()
 	s.exchange.handleTick()
@@ -248,13 +263,15 @@ func (s *Server) handleTick() {
 
 func (s *Server) handleSequenced() {
 	s.writer.acknowledgeWrites()
+	s.replyToBudgetChanges()
 	s.reader.replyToWaitingReads()
 }
 
 func (s *Server) fail(cause error) {
 	if s.failure == nil {
 		s.failure = cause
-		s.publisher.closeLinks()
+		s.closeLinks()
+		s.announceRole()
 		s.options.OnFatal(cause)
 	}
 }

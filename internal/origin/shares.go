@@ -27,11 +27,12 @@ const (
 type session struct {
 	conn                      rpc.Conn
 	serverIndex, serverCount  int
+	regionRank                int
 	sentEpoch, confirmedEpoch uint64
 	// resizeEpoch is the epoch of the first state with the current permit counts.
 	resizeEpoch                   uint64
 	silentTickCount, ageTickCount int
-	needsState                    bool
+	needsState, hasActivePeer     bool
 	loan                          loan
 }
 
@@ -62,8 +63,12 @@ type shareTable struct {
 	// resumableRunID is the previous run, or 0. suspendedRunID is this one, once
 	// it has suspended its sessions.
 	resumableRunID, suspendedRunID uint64
+	// isLimitedToResumed is set while an earlier run may still decode reads. No share is then granted or recalled.
+	isLimitedToResumed bool
 	// resumeTicksLeft is positive while more holders are expected to resume.
 	resumeTicksLeft int
+	// moveTicksLeft is positive until the shares that have left a live session for another region are usable.
+	moveTicksLeft int
 	// budget is sent with each state.
 	budget wire.BudgetState
 }
@@ -102,15 +107,21 @@ func (t *shareTable) sendStates() {
 	}
 }
 
-// isIdle reports whether every session has confirmed its state and has no unsent reply.
+// isIdle reports whether every session has no unsent reply and, if it holds a share, has confirmed its state.
 func (t *shareTable) isIdle() bool {
-	return !slices.ContainsFunc(t.sessions, func(s *session) bool { return s.confirmedEpoch < s.sentEpoch || s.conn.GetBufferedBytes() > 0 })
+	return !slices.ContainsFunc(t.sessions, func(s *session) bool {
+		return s.confirmedEpoch < s.sentEpoch && t.countShares(s) > 0 || s.conn.GetBufferedBytes() > 0
+	})
+}
+
+func (t *shareTable) isResumption(query *wire.ShareQuery) bool {
+	return query.SuspendedRunID != 0 && query.SuspendedRunID == t.resumableRunID
 }
 
 // resumeShares returns to a new session the shares that the previous run
 // suspended, unless another session has held them since.
 func (t *shareTable) resumeShares(holder *session, query *wire.ShareQuery) {
-	if query.SuspendedRunID == 0 || query.SuspendedRunID != t.resumableRunID {
+	if !t.isResumption(query) {
 		return
 	}
 	for index := range t.shares {
@@ -140,7 +151,7 @@ func (t *shareTable) handleQuery(conn rpc.Conn, query *wire.ShareQuery) {
 			conn.Close()
 			return
 		}
-		t.sessions = append(t.sessions, &session{conn: conn, serverIndex: query.ServerIndex, serverCount: query.ServerCount, needsState: true})
+		t.sessions = append(t.sessions, &session{conn: conn, serverIndex: query.ServerIndex, serverCount: query.ServerCount, regionRank: query.RegionRank, needsState: true})
 		t.resumeShares(t.sessions[len(t.sessions)-1], query)
 	} else if sender := t.sessions[index]; query.Epoch == sender.sentEpoch {
 		// A session that does not confirm the last state counts as silent, so a
@@ -166,6 +177,7 @@ func (t *shareTable) removeSession(conn rpc.Conn) {
 
 func (t *shareTable) handleTick() {
 	t.resumeTicksLeft = max(t.resumeTicksLeft-1, 0)
+	t.moveTicksLeft = max(t.moveTicksLeft-1, 0)
 	// If every session is silent, none could use the shares of another.
 	if !slices.ContainsFunc(t.sessions, func(s *session) bool { return s.silentTickCount < liveTickCount }) {
 		return
@@ -186,39 +198,63 @@ func (t *shareTable) assignShares() {
 	if len(t.sessions) == 0 || t.suspendedRunID != 0 {
 		return
 	}
+	candidates := t.listCandidates()
 	for index := range t.shares {
 		current := &t.shares[index]
 		if current.recallEpoch != 0 && current.holder.confirmedEpoch >= current.recallEpoch {
 			current.holder, current.recallEpoch = nil, 0
 		}
-		switch target := t.chooseHolder(index); {
+		switch target := t.chooseHolder(index, candidates); {
+		case t.isLimitedToResumed:
+		case !current.wasGranted && target.regionRank > 0 && target.ageTickCount < liveTickCount: // A nearer server may be about to connect.
 		case !current.wasGranted && t.resumeTicksLeft > 0 && !target.isHomeOf(index):
 		case current.holder == nil:
 			current.holder, current.wasGranted, target.needsState = target, true, true
-		case current.holder != target && current.recallEpoch == 0:
+		case current.holder != target && current.recallEpoch == 0 && t.startMove(index, target):
 			current.recallEpoch, current.holder.needsState = current.holder.sentEpoch+1, true
 		}
 	}
 	for _, s := range t.sessions {
-		if s.needsState {
+		// A server in another region is ready while it has an active peer.
+		if s.needsState || s.regionRank > 0 && s.hasActivePeer != t.hasActivePeer(s) {
 			t.sendState(s)
 		}
 	}
 }
 
+// startMove reports whether a share may be recalled for target now. A moved share is unusable
+// for a window, so the shares change regions in two halves, and misses continue throughout.
+func (t *shareTable) startMove(shareIndex int, target *session) bool {
+	switch {
+	case t.shares[shareIndex].holder.regionRank == target.regionRank:
+		return true
+	case shareIndex < len(t.shares)/2:
+		t.moveTicksLeft = activeTickCount + liveTickCount // The recall takes a round trip.
+		return true
+	default:
+		return t.moveTicksLeft == 0
+	}
+}
+
+// listCandidates returns the sessions of the preferred region among those that have any.
+func (t *shareTable) listCandidates() []*session {
+	rank := slices.MinFunc(t.sessions, func(a, b *session) int { return a.regionRank - b.regionRank }).regionRank
+	return slices.DeleteFunc(slices.Clone(t.sessions), func(s *session) bool { return s.regionRank != rank })
+}
+
 // chooseHolder prefers the oldest session of the share's home server, so that two
 // servers with one index do not alternate. Then it prefers the current holder,
 // because each move costs a window.
-func (t *shareTable) chooseHolder(shareIndex int) *session {
-	for _, s := range t.sessions {
+func (t *shareTable) chooseHolder(shareIndex int, candidates []*session) *session {
+	for _, s := range candidates {
 		if s.isHomeOf(shareIndex) {
 			return s
 		}
 	}
-	if holder := t.shares[shareIndex].holder; holder != nil {
+	if holder := t.shares[shareIndex].holder; slices.Contains(candidates, holder) {
 		return holder
 	}
-	return slices.MinFunc(t.sessions, func(a, b *session) int { return t.countShares(a) - t.countShares(b) })
+	return slices.MinFunc(candidates, func(a, b *session) int { return t.countShares(a) - t.countShares(b) })
 }
 
 func (t *shareTable) countShares(holder *session) int {
@@ -231,19 +267,24 @@ func (t *shareTable) countShares(holder *session) int {
 	return heldCount
 }
 
+func (t *shareTable) hasActivePeer(receiver *session) bool {
+	return slices.ContainsFunc(t.shares, func(current share) bool {
+		return current.holder != nil && current.holder != receiver && current.recallEpoch == 0 && current.permitCount > 0 && current.holder.ageTickCount >= activeTickCount
+	})
+}
+
 func (t *shareTable) sendState(receiver *session) {
 	receiver.sentEpoch++
 	receiver.needsState = false
 	receiver.loan.revokePermits()
-	state := &wire.ShareState{Epoch: receiver.sentEpoch, SuspendedRunID: t.suspendedRunID, Budget: t.budget}
+	receiver.hasActivePeer = t.hasActivePeer(receiver)
+	state := &wire.ShareState{Epoch: receiver.sentEpoch, HasActivePeer: receiver.hasActivePeer, SuspendedRunID: t.suspendedRunID, Budget: t.budget}
 	for index := range t.shares {
 		current := &t.shares[index]
 		isHeld := current.holder == receiver && current.recallEpoch == 0
 		state.Shares = append(state.Shares, wire.Share{PermitCount: current.permitCount, IsHeld: isHeld, IsResumed: isHeld && current.isResumed})
 		if current.holder == receiver {
 			current.isResumed = false
-		} else if current.holder != nil && current.recallEpoch == 0 && current.permitCount > 0 && current.holder.ageTickCount >= activeTickCount {
-			state.HasActivePeer = true
 		}
 	}
 	receiver.conn.Send(state)

@@ -39,8 +39,8 @@ type requester struct {
 	id   uint64
 }
 
-// group holds the writes of one commit. requesters is parallel to writes.
-type group struct {
+// commitBatch holds the writes of one commit. requesters is parallel to writes.
+type commitBatch struct {
 	writes     []Write
 	requesters []requester
 	byteCount  int
@@ -50,6 +50,8 @@ type group struct {
 	// isSealed is set when the commit starts. The backend owns writes from then
 	// until the commit ends.
 	isSealed bool
+	// lastIndex is that of the commit's last record.
+	lastIndex keyspace.Index
 }
 
 // writer commits writes in groups, one group at a time, and acknowledges each
@@ -59,7 +61,7 @@ type writer struct {
 	backlog backlog
 	// groups holds every unacknowledged write, oldest first. The first
 	// committedGroupCount are durable.
-	groups              []*group
+	groups              []*commitBatch
 	committedGroupCount int
 	// isCommitting is set while a commit is about to start or in progress.
 	isCommitting    bool
@@ -70,7 +72,7 @@ type writer struct {
 	// slab is unused memory for keys and values.
 	slab []byte
 	// spareGroup is an acknowledged group, whose slices the next one reuses.
-	spareGroup *group
+	spareGroup *commitBatch
 }
 
 func newWriter(server *Server) *writer { return &writer{server: server, commitStartedAt: clock.Never} }
@@ -86,7 +88,7 @@ func (w *writer) handleWrite(conn rpc.Conn, request *wire.Write) {
 	}
 	data, keySize := w.copyWrite(request.Key, value), len(request.Key)
 	open := w.getOpenGroup()
-	open.writes = append(open.writes, Write{Key: data[:keySize], Value: data[keySize:], IsDelete: request.IsDelete})
+	open.writes = append(open.writes, Write{Key: data[:keySize], Value: data[keySize:], IsDelete: request.IsDelete, Condition: request.Condition})
 	if count := len(open.requesters); count == 0 || open.requesters[count-1].conn != conn {
 		open.burstCount++
 	}
@@ -113,7 +115,7 @@ func (w *writer) copyWrite(key, value []byte) []byte {
 func (s *Server) refuseWrite(client requester, reason string) {
 	s.metrics.refusedWrites.Inc()
 	retryAfter := writeRetryAfter/2 + time.Duration(s.env.Random().Int64N(int64(writeRetryAfter)))
-	client.conn.Send(&wire.WriteReply{ID: client.id, Status: wire.WriteRefused, IsClosing: s.drain.isStarted, RetryAfter: retryAfter, Reason: reason})
+	client.conn.Send(&wire.WriteReply{ID: client.id, Status: wire.WriteRefused, IsClosing: s.drain.isStarted || s.isStandby(), RetryAfter: retryAfter, Reason: reason})
 }
 
 func (s *Server) checkWrite(request *wire.Write) error {
@@ -136,13 +138,13 @@ func (w *writer) checkWrite(request *wire.Write) error {
 	return w.backlog.checkCapacity(w.server.env.Now().Sub(w.groups[0].openedAt))
 }
 
-func (w *writer) getOpenGroup() *group {
+func (w *writer) getOpenGroup() *commitBatch {
 	if len(w.groups) > 0 {
 		if last := w.groups[len(w.groups)-1]; !last.isSealed && len(last.writes) < maxGroupWrites && last.byteCount < maxGroupBytes {
 			return last
 		}
 	}
-	open := &group{openedAt: w.server.env.Now()}
+	open := &commitBatch{openedAt: w.server.env.Now()}
 	if spare := w.spareGroup; spare != nil {
 		open.writes, open.requesters, w.spareGroup = spare.writes[:0], spare.requesters[:0], nil
 	}
@@ -185,6 +187,7 @@ func (w *writer) startCommit() {
 		}
 		w.server.metrics.commitSeconds.Observe(env.Now().Sub(w.commitStartedAt).Seconds())
 		w.committedGroupCount++
+		next.lastIndex = batches[len(batches)-1].Last
 		w.finishCommit(batches)
 	})
 }
@@ -201,21 +204,27 @@ func (w *writer) finishCommit(batches []Batch) {
 func (w *writer) acknowledgeWrites() {
 	sequenced := w.server.publisher.sequenced
 	reply := &wire.WriteReply{
-		Status: wire.WriteSequenced, WrittenAt: keyspace.Offset{LogID: w.server.publisher.logID},
+		WrittenAt:      keyspace.Offset{LogID: w.server.publisher.logID},
 		IsInvalidation: w.server.options.IsInvalidationOnly,
 	}
 	groupCount := 0
 	for _, oldest := range w.groups[:w.committedGroupCount] {
-		if oldest.writes[len(oldest.writes)-1].Index > sequenced {
+		if oldest.lastIndex > sequenced {
 			break
 		}
+		unmetCount := 0
 		for index, client := range oldest.requesters {
 			write := &oldest.writes[index]
 			reply.ID, reply.Version, reply.WrittenAt.Index, reply.Existed = client.id, write.Version, write.Index, write.Existed
+			if reply.Status = wire.WriteSequenced; write.IsUnmet {
+				reply.Status = wire.WriteUnmet
+				unmetCount++
+			}
 			client.conn.Send(reply)
 		}
 		w.backlog.removeWrites(len(oldest.writes), oldest.byteCount)
-		w.server.metrics.sequencedWrites.Add(float64(len(oldest.writes)))
+		w.server.metrics.sequencedWrites.Add(float64(len(oldest.writes) - unmetCount))
+		w.server.metrics.unmetWrites.Add(float64(unmetCount))
 		clear(oldest.writes)
 		clear(oldest.requesters)
 		w.spareGroup = oldest

@@ -46,6 +46,31 @@ func (a *attemptRef) detach() {
 	a.channel = nil
 }
 
+// An attempt holds its operation only while the operation refers to it, because finish detaches no other, and a
+// handler may reuse the operation for another key. So only the methods below, and endAttempt, change those references.
+
+// setPrimary makes added the primary attempt. The previous primary becomes the secondary one, and can still answer.
+func (p *progress) setPrimary(added attemptRef) {
+	if p.primary.channel != nil {
+		p.setSecondary(p.primary)
+	}
+	p.primary = added
+}
+
+func (p *progress) setSecondary(added attemptRef) {
+	p.secondary.detach()
+	p.secondary = added
+}
+
+// promoteSecondAttempt makes the attempt of hasSecondAttempt the primary one, and reports whether there is one. A new attempt would start later.
+func (o *Operation) promoteSecondAttempt() bool {
+	if !o.hasSecondAttempt() {
+		return false
+	}
+	o.primary, o.secondary = o.secondary, o.primary
+	return true
+}
+
 // attemptTable holds a channel's attempts by request ID. IDs are consecutive, so it
 // is a ring that starts at the oldest open attempt.
 type attemptTable struct {

@@ -51,7 +51,6 @@ func (d *Dispatcher) appendOperations(frames []byte, c *channel, endID uint64, m
 	encoder := batchEncoder{frames: frames, reads: native.ReadsEncoder{IsPage: c.role == roleGateway}}
 	// The reads from sharedID onwards can share a reply.
 	sharedID := attempts.unsentID
-	d.hotKeys.batchCount += min(attempts.countUnsent(), 1)
 	attempts.prefetchRange(attempts.unsentID, attempts.unsentID+prefetchDistance)
 	var currentPage *page
 	for pageStartID := sharedID; attempts.unsentID < endID && len(encoder.frames) < maxBytes; {
@@ -111,9 +110,9 @@ func (e *batchEncoder) appendRequest(request *native.Request, operation *Operati
 }
 
 func (e *batchEncoder) appendWrite(write *native.Write, operation *Operation) {
-	write.Value, write.ReturnsState = operation.Value, operation.ReturnsState
+	write.Value, write.ReturnsState, write.Condition = operation.Value, operation.ReturnsState, operation.Condition
 	e.reads.FinishFrame(e.frames)
-	if write.Deadline != 0 {
+	if write.Deadline != 0 || write.Condition != nil {
 		e.frames = native.AppendFrame(e.frames, native.TypeBoundedWrite, &native.BoundedWrite{Write: *write})
 	} else {
 		e.frames = native.AppendFrame(e.frames, native.TypeWrite, write)

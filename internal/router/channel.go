@@ -1,10 +1,9 @@
 package router
 
 import (
-	"time"
-
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/network/routing"
 )
 
 // channel is one dispatcher's use of a link. The channels of a link share its connection.
@@ -18,9 +17,10 @@ type channel struct {
 	reportedLoad          channelLoad
 	isInReport, isRemoved bool
 	// chargedIn is the number of the latest report whose chargeCount includes the channel.
-	chargedIn uint64
-	// replyDelay is the smoothed time that a gateway takes to answer a read.
-	replyDelay time.Duration
+	chargedIn  uint64
+	replyTimer routing.ReplyTimer
+	// probedAt is when a silence last made the dispatcher ask for a ping of a gateway.
+	probedAt clock.Instant
 
 	// The attempts before these IDs have been considered for a hedge, for another route, and for a shorter deadline.
 	hedgeCursor, rerouteCursor, limitCursor uint64
@@ -52,7 +52,7 @@ type channelRequest uint8
 const (
 	requestSend channelRequest = 1 << iota
 	requestExpedite
-	// requestPing asks for a ping now, and requestProbe for one per activeProbeInterval.
+	// requestPing asks for a ping now, and requestProbe for one per routing.ProbeInterval.
 	requestPing
 	requestProbe
 	// requestShardCheck follows the refusal of a key of the link's shard as foreign.

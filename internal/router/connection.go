@@ -7,6 +7,7 @@ import (
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend/native"
+	"example.com/lodestar/internal/network/routing"
 	"example.com/lodestar/internal/placement"
 )
 
@@ -25,7 +26,7 @@ type Connection struct {
 	// Any dispatcher loads these. closeCause is nil until the monitor closes the connection.
 	closeCause  atomic.Pointer[error]
 	receivedAt  atomic.Int64
-	serverClock atomic.Pointer[clockSample]
+	serverClock atomic.Pointer[routing.ClockSample]
 	// pongedMessage is the number of the latest message whose ping has been answered.
 	pongedMessage atomic.Uint64
 
@@ -41,6 +42,9 @@ type Connection struct {
 	// reservedBytes is that frame's part of limits.incompleteReplyBytes. discardedBytes counts its bytes that partial lacks.
 	reservedBytes, discardedBytes int
 }
+
+// GetVersion may be called by any dispatcher whose topology has the connection, because the handshake has ended by then.
+func (c *Connection) GetVersion() native.Version { return c.handshake.Version }
 
 func (c *Connection) isOpen() bool { return c.closeCause.Load() == nil }
 
@@ -74,7 +78,7 @@ func (c *Connection) HandleInput(now clock.Instant, data []byte) {
 		if c.handshake.IsDone() {
 			data, err = c.consumeFrame(now, data)
 		} else {
-			data, err = c.consumeLine(data)
+			data, err = c.consumeLine(now, data)
 		}
 	}
 	if err != nil {
@@ -82,9 +86,12 @@ func (c *Connection) HandleInput(now clock.Instant, data []byte) {
 	}
 }
 
-func (c *Connection) consumeLine(data []byte) (rest []byte, err error) {
+func (c *Connection) consumeLine(now clock.Instant, data []byte) (rest []byte, err error) {
 	c.partial = append(c.partial, data...)
-	size, err := c.handshake.HandleInput(c.partial)
+	size, command, err := c.handshake.HandleInput(c.partial)
+	if command != "" {
+		c.updateMonitor(now, func(*monitor) { c.socket.Write([]byte(command)) })
+	}
 	if size > 0 {
 		rest, c.partial = c.partial[size:], nil
 	}
@@ -126,10 +133,10 @@ func (c *Connection) handleFrame(now clock.Instant, frame native.Frame) error {
 	case frame.Type == native.TypeFailure:
 		return native.DecodeFailure(frame)
 	case frame.Type == native.TypeClock:
-		sample := &clockSample{receivedAt: now}
-		err := wire.Decode(frame.Body, &sample.reading)
+		var reading native.ClockReading
+		err := wire.Decode(frame.Body, &reading)
 		if err == nil {
-			c.serverClock.Store(sample)
+			c.serverClock.Store(&routing.ClockSample{Remote: reading.Now, Local: now})
 		}
 		return err
 	case (frame.Type == native.TypeHello) == (c.peer != nil):

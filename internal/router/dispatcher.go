@@ -7,6 +7,7 @@ import (
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/routing"
 )
 
 // The request IDs of a dispatcher start at its index << dispatcherIDShift, so a result's ID names its dispatcher.
@@ -39,7 +40,6 @@ type Dispatcher struct {
 	// discarded has no link. It holds the reads whose values exceeded MaxIncompleteReplyBytes.
 	discarded channel
 
-	hotKeys                            hotKeyDetector
 	timers                             timerHeap
 	pageCount                          uint32
 	pendingPageCount, openChannelCount int
@@ -137,12 +137,8 @@ func (d *Dispatcher) initialize(operation *Operation, current *page) {
 	if operation.Deadline != 0 {
 		operation.deadline = min(operation.deadline, operation.Deadline)
 	}
-	if operation.deadline.Sub(d.now) <= hedgeDelay+TickInterval {
+	if operation.deadline.Sub(d.now) <= routing.MaxReplyTimeout+TickInterval {
 		d.timers.watch(operation)
-	}
-	if operation.isRead() && len(d.gateways) == 0 {
-		// Only the owner can answer a strict or minimum-version read without forwarding, and a gateway keeps its own copies.
-		operation.isHot = !d.config.NeedsEvidence && d.hotKeys.recordRead(operation.hash) && !operation.IsStrict && operation.MinVersion == 0
 	}
 }
 
@@ -164,14 +160,11 @@ func (d *Dispatcher) tick() {
 			d.maintainChannel(c)
 		}
 	}
-	localNodeCount := 0
 	for _, s := range d.shards {
 		d.expireAttempts(&s.parked)
-		localNodeCount += len(s.localChannels[healthUnusable])
 	}
 	d.discardStalledFrames()
 	d.resendDiscardedReads()
-	d.hotKeys.advanceWindow(d.now, localNodeCount)
 }
 
 func (d *Dispatcher) maintainChannel(c *channel) {
@@ -184,7 +177,10 @@ func (d *Dispatcher) maintainChannel(c *channel) {
 	d.handleSlowAttempts(c)
 	d.maintainWindow(c)
 	d.expireAttempts(c)
-	if c.role == roleGateway && c.attempts.countInFlight() > 0 && c.isReplyLate(d.now) {
+	if c.role == roleGateway && c.attempts.countInFlight() > 0 && d.isReplyLate(c) {
+		if d.now.Sub(c.probedAt) >= d.getSilence(c) {
+			c.probedAt = d.now
+		}
 		d.updateChannel(c, requestProbe)
 	}
 }

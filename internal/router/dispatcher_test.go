@@ -15,6 +15,7 @@ import (
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/placement"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // stepDuration is the resolution of a parallelFixture's clock, and the time in which a woken dispatcher runs.
@@ -157,6 +158,7 @@ func (f *parallelFixture) offerPages(spacing, duration time.Duration) (messageCo
 }
 
 func TestMessageRateDoesNotGrowWithDispatchers(t *testing.T) {
+	testsize.SkipIfShort(t)
 	const nodeCount, duration = 16, 300 * time.Millisecond
 	for _, spacing := range []time.Duration{stepDuration, 200 * time.Microsecond, 5 * time.Millisecond} {
 		singleCount := startParallelFixture(t, nodeCount, Config{DispatcherCount: 1}).offerPages(spacing, duration)
@@ -239,6 +241,21 @@ func TestResultsOfOneFrameReachTheirDispatchers(t *testing.T) {
 		if !read.hasKeyAsValue() {
 			t.Errorf("outcome of %s = %+v, expected the key as its value", read.Key, read.outcome)
 		}
+	}
+}
+
+func TestResultThatArrivesDuringATurnHasItsOwnArrivalTime(t *testing.T) {
+	f := startParallelFixture(t, 1, Config{DispatcherCount: 2})
+	f.isNodeSilent = true
+	read := f.submitRead(1, "key")
+	f.runSteps(time.Millisecond)
+	turnStart := f.time
+	f.dispatchers[1].BeginTurn(turnStart)
+	f.time = f.time.Add(time.Millisecond)
+	f.receive(0, f.takeReplies(0))
+	f.dispatchers[1].Advance(turnStart)
+	if !read.hasKeyAsValue() || read.outcome.ReceivedAt != f.time {
+		t.Fatalf("outcome = %+v, expected an answer with ReceivedAt = %v", read.outcome, f.time)
 	}
 }
 

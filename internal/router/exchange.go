@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/network/routing"
 )
 
 // An exchange ends each turn. Under Router.mutex, the dispatcher tells the monitor what has changed
@@ -192,7 +193,7 @@ func (m *monitor) handleConnectionRequest(l *link, request channelRequest) {
 		m.requestPing(l, 0)
 	}
 	if request&requestProbe != 0 {
-		m.requestPing(l, activeProbeInterval)
+		m.requestPing(l, routing.ProbeInterval)
 	}
 	if request&requestShardCheck != 0 {
 		l.servesOtherShard = true

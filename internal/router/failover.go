@@ -7,7 +7,7 @@ import (
 
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
-	"example.com/lodestar/internal/network/routing"
+	"example.com/lodestar/internal/frontend/native"
 )
 
 const (
@@ -21,16 +21,6 @@ const (
 	// times those in flight when a silent region is detected.
 	resendShare   = 0.1
 	resendReserve = 4096
-
-	// hedgeDelay is longer than a miss that crosses regions twice, and leaves one
-	// more round trip within flow.LatencyTarget.
-	hedgeDelay = 150 * time.Millisecond
-	// remoteHedgeMargin follows the round trip to another region. Such a read has less time left, and its hedge goes farther.
-	remoteHedgeMargin = 70 * time.Millisecond
-	hedgeShare        = 0.05
-	// HedgePause follows a node's refusal for the origin's budget. Its slow reads then
-	// wait for admission, as a hedge on another node would.
-	HedgePause = time.Second
 )
 
 // startOperation routes a new operation.
@@ -94,7 +84,7 @@ func (d *Dispatcher) routeTo(operation *Operation, target *channel) {
 		d.fail(operation, frontend.RefusalNoRoute, "no owner of the key is reachable, and the other nodes are busy", nil)
 	case s.outage.expectsLink:
 		d.timers.watch(operation)
-		operation.primary = attemptRef{&s.parked, s.parked.attempts.add(operation, d.now)}
+		operation.setPrimary(attemptRef{&s.parked, s.parked.attempts.add(operation, d.now)})
 	default:
 		d.fail(operation, frontend.RefusalNoRoute, s.outage.reason, s.outage.getCause())
 	}
@@ -129,9 +119,9 @@ func (d *Dispatcher) selectChannel(operation *Operation, level health, excluded 
 
 // assign makes a new attempt on c the primary one. The previous primary can still answer.
 func (d *Dispatcher) assign(operation *Operation, c *channel) {
-	if operation.primary.channel != nil {
-		operation.secondary.detach()
-		operation.secondary = operation.primary
+	if operation.Condition != nil && c.connection != nil && c.connection.GetVersion() < native.Version5 {
+		d.fail(operation, frontend.RefusalOther, frontend.ReasonNoConditions, nil)
+		return
 	}
 	if operation.routeCount > 0 {
 		d.timers.watch(operation)
@@ -140,7 +130,7 @@ func (d *Dispatcher) assign(operation *Operation, c *channel) {
 		d.updateChannel(c, requestExpedite)
 	}
 	operation.routeCount++
-	operation.primary = d.addAttempt(operation, c)
+	operation.setPrimary(d.addAttempt(operation, c))
 }
 
 func (d *Dispatcher) addAttempt(operation *Operation, c *channel) attemptRef {
@@ -214,6 +204,7 @@ func (d *Dispatcher) abandonSentAttempts(c *channel, sentEndID uint64, cause err
 		case !isPrimary:
 		case !operation.isRead():
 			d.fail(operation, frontend.RefusalNoRoute, reason, cause)
+		case operation.promoteSecondAttempt():
 		case d.topology.isClosed || d.takeResend(operation):
 			d.route(operation)
 		default:
@@ -229,56 +220,20 @@ func (d *Dispatcher) rerouteSent(c *channel) {
 		return
 	}
 	for id, operation := range c.attempts.listAddedBefore(&c.rerouteCursor, forever) {
-		if operation == nil || operation.primary != (attemptRef{c, id}) || !operation.isRead() || operation.routeCount >= maxRouteCount {
+		if operation == nil || operation.primary != (attemptRef{c, id}) || !operation.isRead() || operation.routeCount >= maxRouteCount || operation.promoteSecondAttempt() {
 			continue
 		}
 		target := d.selectChannel(operation, healthReady, c, d.isUrgent(operation))
 		if target == nil && c.isStalled {
 			target = d.selectChannel(operation, healthResponsive, c, d.isUrgent(operation))
 		}
-		if target != nil && target.throttle.IsRefused(operation.page.rank) {
+		if target != nil && (target.throttle.IsRefused(operation.page.rank) || target.willResume && target == operation.secondary.channel) {
 			continue
 		}
 		if target == nil || !d.takeResend(operation) {
 			return // The next tick resumes at this operation.
 		}
 		d.assign(operation, target)
-	}
-}
-
-func (d *Dispatcher) getHedgeDelay(c *channel) time.Duration {
-	if c.role != roleNode || c.isLocal {
-		return hedgeDelay
-	}
-	return min(c.regionRoundTrip.load()+max(remoteHedgeMargin, c.getMinSpacing(false, d.roundInterval)+d.roundInterval+routing.StallMargin), hedgeDelay)
-}
-
-// handleSlowAttempts visits each attempt that reaches its hedge delay, once. It watches its
-// deadline, and hedges it to an owner with spare capacity within the retry limit.
-func (d *Dispatcher) handleSlowAttempts(c *channel) {
-	// An overloaded region is slow for every read, and a gateway hedges by itself.
-	canHedge := c.role == roleNode && (c.status.Load == flow.LoadNormal || c.isOutlier) && d.now >= c.hedgesResumeAt
-	for _, operation := range c.attempts.listAddedBefore(&c.hedgeCursor, d.now.Add(-d.getHedgeDelay(c))) {
-		if operation == nil {
-			continue
-		}
-		d.timers.watch(operation)
-		if !canHedge || !operation.isRead() || operation.primary.channel != c || operation.secondary.channel != nil && !operation.secondary.isResidentOnly() {
-			continue
-		}
-		s := d.locateShard(operation)
-		// Another node of the owner's region would forward the read to the same owner.
-		target := s.findLocalOwner(operation.slot, healthReady, c)
-		if target != nil {
-			target = s.avoidWarmingOwner(target, operation.slot, c)
-		}
-		target = cmp.Or(target, s.findRemoteOwner(operation.slot, healthReady, c))
-		if target != nil && target.status.Load == flow.LoadNormal && d.router.limits.takeHedge(d.now, s.index) {
-			d.report.counts.HedgeCount++
-			operation.secondary.detach()
-			operation.secondary = d.addAttempt(operation, target)
-			d.updateChannel(target, requestExpedite)
-		}
 	}
 }
 

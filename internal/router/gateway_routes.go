@@ -1,20 +1,12 @@
 package router
 
 import (
-	"time"
-
-	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/network/routing"
 )
 
-const (
-	// loadWeightShift divides a gateway's weight by 4 for each level of flow.Load.
-	loadWeightShift = 2
-	// minReplyTimeout leaves time to detect a stall and to read through another gateway within flow.LatencyTarget.
-	minReplyTimeout = 80 * time.Millisecond
-	// replyDelayDivisor is the number of replies over which channel.replyDelay is smoothed.
-	replyDelayDivisor = 32
-)
+// loadWeightShift divides a gateway's weight by 4 for each level of flow.Load.
+const loadWeightShift = 2
 
 func (c *channel) getWeight() uint64 {
 	return (uint64(c.status.Weight)<<16 + 1<<8) >> (loadWeightShift * min(c.status.Load, 2))
@@ -42,16 +34,26 @@ func (d *Dispatcher) selectGateway(sequence uint32, excluded *channel) *channel 
 	return nil
 }
 
-// isReplyLate reports whether a gateway has been silent for much longer than its replies take. A
-// ping costs it as many packets as a page, so its clients must not all ping when it slows a little.
-func (c *channel) isReplyLate(now clock.Instant) bool {
-	timeout, silence := max(c.replyDelay+minReplyTimeout/2, minReplyTimeout), now.Sub(c.connection.getReceivedAt())
-	if silence <= timeout {
+// findStandbyGateway returns any responsive gateway other than excluded, or nil. One that
+// takes no pages because it keeps stalling still answers most of the time.
+func (d *Dispatcher) findStandbyGateway(excluded *channel) *channel {
+	for _, c := range d.channels {
+		if c.role == roleGateway && c.isUsable(healthResponsive, excluded) {
+			return c
+		}
+	}
+	return nil
+}
+
+// isReplyLate reports whether a silent gateway owes a reply for longer than its replies take.
+func (d *Dispatcher) isReplyLate(c *channel) bool {
+	silence := d.getSilence(c)
+	if silence <= routing.StallMargin {
 		return false
 	}
-	for id, operation := range c.attempts.listAddedBefore(new(uint64), now.Add(-timeout)) {
+	for id, operation := range c.attempts.listAddedBefore(new(uint64), d.now.Add(-d.getReplyTimeout(c))) {
 		// A write takes longer, and is not resent.
-		if operation == nil || operation.isRead() || min(silence, now.Sub(c.attempts.getSlot(id).addedAt)) > flow.LatencyTarget {
+		if operation == nil || operation.isRead() || min(silence, d.now.Sub(c.attempts.getSlot(id).addedAt)) > flow.LatencyTarget {
 			return true
 		}
 	}

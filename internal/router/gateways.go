@@ -45,7 +45,7 @@ const (
 
 // gatewayTable selects the gateways that a router connects to, and those that take pages.
 type gatewayTable struct {
-	// choices holds the links of health level that take pages, local ones if there are any.
+	// choices holds the links of health level that take pages, local and steady ones if there are any.
 	choices       []*link
 	level         health
 	mode          mode
@@ -79,7 +79,7 @@ func (m *monitor) announce(gateway native.Gateway) {
 		return
 	}
 	for _, l := range m.links {
-		if l.IsConnected() {
+		if l.IsConnected() && l.role == roleNode {
 			m.sendControl(l, native.TypeAnnouncement, &gateway)
 		}
 	}
@@ -90,6 +90,9 @@ func (m *monitor) appendAnnouncement(frames []byte, l *link) []byte {
 		return frames
 	}
 	l.connection.announcedAt = m.now
+	if l.role == rolePeer {
+		return native.AppendFrame(frames, native.TypeAnnouncement, native.NewVerdict(l.member, l.isAccused))
+	}
 	return native.AppendFrame(frames, native.TypeAnnouncement, m.gateways.announcement)
 }
 
@@ -100,6 +103,7 @@ func (t *gatewayTable) isListed(member wire.Member) bool {
 func (m *monitor) setDirectory(directory native.Directory) {
 	previous := m.gateways
 	m.gateways.directory, m.gateways.digest = directory, directory.ComputeDigest()
+	m.linkPeers()
 	// A new gateway gets its share of the small clients, which drop their oldest link for it.
 	unlinked := m.listUnlinkedGateways(true)
 	for _, gateway := range unlinked {
@@ -133,7 +137,7 @@ func (m *monitor) linkGateway(isLocal bool) bool {
 		}
 	}
 	if totalWeight > 0 {
-		m.addLink(roleGateway, chosen)
+		m.addLink(roleGateway, chosen).isStandIn = m.countGateways(isLocal).connected >= minGatewayLinkCount
 	}
 	return totalWeight > 0
 }
@@ -141,7 +145,8 @@ func (m *monitor) linkGateway(isLocal bool) bool {
 // gatewayCounts describes the gateway links of the local region, or of the others.
 type gatewayCounts struct {
 	connected, starting, stalled, ready, spare int
-	oldest                                     *link
+	// surplus is the first to close: the newest stand-in, so that a gateway that has recovered regains its clients, or else the oldest.
+	surplus *link
 }
 
 func (m *monitor) countGateways(isLocal bool) (counts gatewayCounts) {
@@ -167,8 +172,8 @@ func (m *monitor) countGateways(isLocal bool) (counts gatewayCounts) {
 			counts.ready++
 		}
 		counts.connected++
-		if counts.oldest == nil {
-			counts.oldest = l
+		if counts.surplus == nil || l.isStandIn {
+			counts.surplus = l
 		}
 	}
 	return counts
@@ -201,7 +206,7 @@ func (m *monitor) updateGateways() {
 		remote.starting++
 	}
 	if !t.isLarge && local.spare > minGatewayLinkCount {
-		local.oldest.duty = dutyRetired
+		local.surplus.duty = dutyRetired
 	}
 	isSettled := local.ready > 0 && m.now.Sub(t.localUnreadyAt) >= fallbackLinger
 	for _, l := range m.links {
@@ -286,8 +291,11 @@ func (m *monitor) selectChoices() {
 		if l.role != roleGateway || l.health == healthUnusable {
 			continue
 		}
-		rank := 2 * int(l.health)
+		rank := 4 * int(l.health)
 		if l.member.Region == m.region {
+			rank += 2
+		}
+		if !l.keepsStalling {
 			rank++
 		}
 		if rank > bestRank {

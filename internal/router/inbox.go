@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend/native"
 )
 
@@ -17,6 +18,8 @@ const forwardedRunBytes = 128
 type forwardedRun struct {
 	connection *Connection
 	decoder    native.ResultsDecoder
+	// receivedAt is the time of the first dispatcher's turn. The recipient's own turn may have begun before the results arrived.
+	receivedAt clock.Instant
 }
 
 // forwardedResults holds runs, and the bytes to which they refer.
@@ -35,12 +38,12 @@ type inbox struct {
 }
 
 // add copies body, which start is about to decode.
-func (i *inbox) add(connection *Connection, start *native.ResultsDecoder, body []byte) {
+func (i *inbox) add(receivedAt clock.Instant, connection *Connection, start *native.ResultsDecoder, body []byte) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	offset := len(i.queued.data)
 	i.queued.data = append(i.queued.data, body...)
-	i.queued.runs = append(i.queued.runs, forwardedRun{connection, start.Fork(i.queued.data[offset:])})
+	i.queued.runs = append(i.queued.runs, forwardedRun{connection, start.Fork(i.queued.data[offset:]), receivedAt})
 	i.queuedBytes.Add(int64(len(body) + forwardedRunBytes))
 }
 
@@ -71,7 +74,7 @@ func (d *Dispatcher) handleResults(connection *Connection, frame native.Frame) e
 	decoder.DiscardedBytes = frame.MissingBytes
 	for len(decoder.GetRest()) > 0 {
 		if index := decoder.PeekID() >> dispatcherIDShift; index == uint64(d.index) {
-			d.deliverResults(connection, &decoder)
+			d.deliverResults(d.now, connection, &decoder)
 		} else {
 			d.forwardResults(connection, &decoder, index)
 		}
@@ -86,7 +89,7 @@ func (d *Dispatcher) forwardResults(connection *Connection, decoder *native.Resu
 		decoder.DecodeResult(&d.reply.Result)
 	}
 	if body := start.GetRest(); index < uint64(len(d.router.dispatchers)) {
-		d.router.dispatchers[index].inbox.add(connection, &start, body[:len(body)-len(decoder.GetRest())])
+		d.router.dispatchers[index].inbox.add(d.now, connection, &start, body[:len(body)-len(decoder.GetRest())])
 		d.recipients |= 1 << index
 	}
 }
@@ -100,7 +103,8 @@ func (d *Dispatcher) wakeRecipients() {
 
 func (d *Dispatcher) deliverForwarded(results forwardedResults) {
 	for index := range results.runs {
-		d.deliverResults(results.runs[index].connection, &results.runs[index].decoder)
+		run := &results.runs[index]
+		d.deliverResults(run.receivedAt, run.connection, &run.decoder)
 	}
 	d.inbox.recycle(results)
 }

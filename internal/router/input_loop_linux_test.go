@@ -153,7 +153,7 @@ func (f *wideFixture) waitForOutcomes() {
 
 func TestNoTaskIsLostWhenPollingStartsOrEnds(t *testing.T) {
 	testsize.SkipIfShort(t)
-	for name, hasRealClock := range map[string]bool{"real clock and unbounded backlog": true, "manual clock": false} {
+	for name, hasRealClock := range map[string]bool{"real clock and unbounded queue": true, "manual clock": false} {
 		t.Run(name, func(t *testing.T) { startWideFixture(t, hasRealClock).checkPollingTransitions() })
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/routing"
 )
 
 // pendingCounts describes the operations that have not ended.
@@ -29,6 +30,8 @@ type limits struct {
 	// Only the first dispatcher changes incompleteReplyBytes. lacksReplyMemory asks it to free those of stalled links.
 	incompleteReplyBytes atomic.Int64
 	lacksReplyMemory     atomic.Bool
+	// spareFrame belongs to the first dispatcher, which handles a frame before it takes further input.
+	spareFrame []byte
 
 	// mutex guards the fields below. A dispatcher takes it once per page, and once per turn.
 	mutex   sync.Mutex
@@ -43,7 +46,8 @@ type limits struct {
 type shardLimits struct {
 	pending pendingCounts
 	// resends covers all further attempts but hedges.
-	resends, hedges flow.RetryLimit
+	resends flow.RetryLimit
+	hedges  routing.HedgeQuota
 	// uncreditedCount counts the operations of the current page.
 	uncreditedCount int
 }
@@ -51,7 +55,7 @@ type shardLimits struct {
 func (l *limits) initialize(config *Config) {
 	l.config = config
 	for index := range l.shards {
-		l.shards[index] = shardLimits{resends: flow.RetryLimit{Share: resendShare, Reserve: resendReserve}, hedges: flow.RetryLimit{Share: hedgeShare}}
+		l.shards[index] = shardLimits{resends: flow.RetryLimit{Share: resendShare, Reserve: resendReserve}}
 	}
 }
 
@@ -67,10 +71,11 @@ func (l *limits) takeResend(now clock.Instant, shardIndex int) bool {
 	return l.shards[shardIndex].resends.TakeRetry(now)
 }
 
-func (l *limits) takeHedge(now clock.Instant, shardIndex int) bool {
+func (l *limits) takeHedge(now clock.Instant, shardIndex int, mayBorrow, continuesPage bool) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.shards[shardIndex].hedges.TakeRetry(now)
+	hedges := &l.shards[shardIndex].hedges
+	return hedges.TakeHedge(now) || mayBorrow && hedges.BorrowHedge(continuesPage)
 }
 
 // takeRereadMemory reports whether one more discarded read may be resent in this tick.

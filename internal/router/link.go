@@ -47,7 +47,11 @@ const (
 	roleGateway
 	// roleSeed is one query to an address of Config.Seeds.
 	roleSeed
+	// rolePeer is another gateway, which this one only pings.
+	rolePeer
 )
+
+func (r role) takesRequests() bool { return r == roleNode || r == roleGateway }
 
 // duty says whether a link takes new operations.
 type duty uint8
@@ -88,6 +92,8 @@ type link struct {
 	publishedRoundTrip atomicDuration
 	// servesOtherShard is set once the connected process, which has the node's name, has refused a key of its shard as foreign.
 	servesOtherShard bool
+	// isAccused is the verdict on a peer. isStandIn is true if a gateway was dialed in place of another.
+	isAccused, isStandIn bool
 	// connectError is why the latest connection or dial ended. It is nil while the link is open.
 	connectError error
 }
@@ -106,7 +112,7 @@ func (l *link) setStatus(status native.Status) {
 
 func (l *link) computeHealth() health {
 	switch {
-	case l.GetState() != routing.StateOpen || l.duty != dutyActive || l.role == roleSeed || l.status.IsDraining:
+	case l.GetState() != routing.StateOpen || l.duty != dutyActive || !l.role.takesRequests() || l.status.IsDraining:
 		return healthUnusable
 	case l.status.IsReady && !l.servesOtherShard:
 		return healthReady
@@ -124,9 +130,10 @@ func (m *monitor) addLink(linkRole role, member wire.Member) *link {
 }
 
 func (m *monitor) dial(l *link) {
-	handshake, commands := native.StartHandshake(m.credentials, m.getOfferedVersion(l.role))
+	handshake, commands := native.StartHandshake(m.credentials, native.LatestVersion)
+	handshake.MinVersion = m.getMinVersion(l.role)
 	l.connection = &Connection{router: m.router, link: l, handshake: handshake, credentials: m.credentials, announcedAt: clock.Never}
-	l.connection.serverClock.Store(new(clockSample))
+	l.connection.serverClock.Store(new(routing.ClockSample))
 	l.RecordDial(m.now)
 	l.connection.socket = m.router.transport.Dial(l.member.Region, l.member.RESPAddr, l.connection)
 	l.connection.socket.Write(commands)
@@ -136,7 +143,7 @@ func (m *monitor) dial(l *link) {
 
 // requiresName is false for a link to a seed's address, behind which a load balancer may choose any process.
 func (m *monitor) requiresName(l *link) bool {
-	return l.role == roleGateway && l != m.gateways.seedLink || l.role == roleNode && l.shard.getEpoch() > 0
+	return l.role == rolePeer || l.role == roleGateway && l != m.gateways.seedLink || l.role == roleNode && l.shard.getEpoch() > 0
 }
 
 func (m *monitor) handleHello(l *link, hello *native.Hello) error {
@@ -177,10 +184,14 @@ func (m *monitor) disconnect(l *link, cause error) {
 	m.mayHaveChanged = true
 	m.resumeTicks()
 	m.updateHealth(l)
+	// A failed dial changes no health. Until the next one starts, waiting operations would be refused.
+	if l.role == roleGateway && l.duty == dutyActive {
+		m.updateGateways()
+	}
 }
 
 func (m *monitor) getMaxRedialDelay(l *link) time.Duration {
-	if l.role == roleGateway {
+	if l.role == roleGateway || l.role == rolePeer {
 		return maxSpacedRedialDelay
 	}
 	unusableCount := len(m.links)
@@ -209,8 +220,11 @@ func (m *monitor) updateHealth(links ...*link) {
 	}
 }
 
-// getOfferedVersion returns Version3 for a gateway, the only user of getServerDeadline, and for the query of a seed that must confirm Config.Region.
-func (m *monitor) getOfferedVersion(linkRole role) native.Version {
+// getMinVersion returns Version4 for a sidecar or a near cache. It returns Version3 for a gateway, which needs getServerDeadline, and for the query of a seed that must confirm Config.Region.
+func (m *monitor) getMinVersion(linkRole role) native.Version {
+	if m.config.NeedsEvidence && m.config.UsesGateways {
+		return native.Version4
+	}
 	if m.config.NeedsEvidence || linkRole == roleSeed && m.config.Region != "" && !m.hasPlacement() {
 		return native.Version3
 	}

@@ -71,6 +71,9 @@ func (m *monitor) getStatistics() Statistics {
 		if !l.isIdle() {
 			statistics.BusyLinkCount++
 		}
+		if l.keepsStalling {
+			statistics.StallingLinkCount++
+		}
 	}
 	return statistics
 }

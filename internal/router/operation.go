@@ -50,7 +50,8 @@ type Operation struct {
 	IsFailover, IsLowPriority bool
 	ReturnsState              bool
 	progress
-	Value []byte
+	Value     []byte
+	Condition *keyspace.Condition
 	// Connection, unless nil, is the only route of a write, which is refused instead of rerouted.
 	// A connection sends one dispatcher's operations in the order of Submit.
 	Connection *Connection
@@ -82,10 +83,10 @@ type progress struct {
 	timerIndex int32
 	slot       keyspace.Slot
 	// shardIndex is that of the shard whose pending counts include the operation.
-	shardIndex                      uint8
-	stage                           stage
-	routeCount                      uint8
-	isAdmitted, isHot, isRedirected bool
+	shardIndex               uint8
+	stage                    stage
+	routeCount               uint8
+	isAdmitted, isRedirected bool
 	// hasShortDeadline is true if deadline is that of a shard without a ready node.
 	hasShortDeadline bool
 }

@@ -8,26 +8,19 @@ import (
 	"example.com/lodestar/internal/flow"
 )
 
-const (
-	// minDelaySampleCount links are needed to tell this machine's delay from a node's.
-	minDelaySampleCount = 8
-	// baseRoundTripDrift is added to a region's base round trip at each tick, so that it follows a longer route.
-	baseRoundTripDrift = 2 * time.Microsecond
-)
+// minDelaySampleCount links are needed to tell this machine's delay from a node's.
+const minDelaySampleCount = 8
 
 // getPingDelay returns the round trip, or the age of the pending ping if that is longer.
 func (l *link) getPingDelay(now clock.Instant) time.Duration {
-	if l.IsPingPending() {
-		return max(l.GetRoundTrip(), now.Sub(l.GetPingedAt()))
-	}
-	return l.GetRoundTrip()
+	return max(l.GetRoundTrip(), l.GetPingAge(now))
 }
 
 func (m *monitor) getPathDelay() time.Duration {
 	var delays []time.Duration
 	for _, l := range m.links {
 		if l.region != nil && l.IsConnected() && l.status.Warming == "" && m.now.Sub(l.queue.requestedAt) < 2*flow.LatencyTarget {
-			delays = append(delays, l.getPingDelay(m.now)-l.region.baseRoundTrip)
+			delays = append(delays, l.region.baseRoundTrip.GetQueueDelay(l.getPingDelay(m.now)))
 		}
 	}
 	if len(delays) < minDelaySampleCount {

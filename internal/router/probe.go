@@ -10,9 +10,8 @@ import (
 )
 
 const (
-	// The least time between pings on a link that is in use, that is unused because its node
-	// is not ready or is warming, and that is idle. A gateway has thousands of clients, which ping it less.
-	activeProbeInterval      = 20 * time.Millisecond
+	// These replace routing.ProbeInterval on a link that is unused because its node is not ready, keeps
+	// stalling or is warming, and on an idle one. A gateway has thousands of clients, which ping it less.
 	unreadyProbeInterval     = 100 * time.Millisecond
 	warmingProbeInterval     = 250 * time.Millisecond
 	idleProbeInterval        = native.AnnouncementInterval
@@ -23,7 +22,11 @@ const (
 func (m *monitor) probe(l *link) clock.Instant {
 	interval := l.getIdleProbeInterval()
 	if l.queue.inFlight != 0 && l.role == roleNode {
-		interval = activeProbeInterval
+		interval = routing.ProbeInterval
+	}
+	// The allowance for drift since the last clock reading then takes at most a tenth of a write's timeout.
+	if m.config.BoundsWrites && l.role == roleGateway {
+		interval = min(interval, m.config.Timeout*(clockDriftDivisor/10))
 	}
 	// A link that has stalled with its region may have no pending ping, whose pong ends the stall.
 	if l.GetState() == routing.StateStalled {
@@ -38,12 +41,14 @@ func (m *monitor) probe(l *link) clock.Instant {
 
 func (l *link) getIdleProbeInterval() time.Duration {
 	switch {
+	case l.role == rolePeer:
+		return routing.ProbeInterval
 	case l.role == roleGateway && l.status.IsReady && l.hasSpareCapacity():
 		return idleGatewayProbeInterval
 	case l.role == roleGateway:
 		// Each reply confirms the status too.
 		return min(idleProbeInterval+max(l.GetReceivedAt().Sub(l.GetPingedAt()), 0), idleGatewayProbeInterval)
-	case !l.status.IsReady:
+	case !l.status.IsReady || l.keepsStalling:
 		return unreadyProbeInterval
 	case !l.hasSpareCapacity():
 		return warmingProbeInterval
@@ -79,28 +84,22 @@ func (m *monitor) handlePong(l *link) {
 func (m *monitor) detectStalls(pause time.Duration) clock.Instant {
 	for _, l := range m.links {
 		l.DiscountPause(m.now, pause)
-		switch {
-		case !l.DetectStall(m.now, l.getQueueDelay()):
-		case l.connection.socket.IsLagging():
-			l.SetStalled(false)
-			l.DiscountPause(m.now, l.GetSilence(m.now))
-		default:
+		if l.DetectStall(m.now, l.getQueueDelay(), func() bool { return l.connection.socket.IsLagging() }) {
 			m.statistics.StallCount++
 			m.probeRegion(l.region)
 		}
 	}
 	silentAt := forever
 	for _, g := range m.regions {
-		g.updateRoundTrip()
-		g.markOutliers(m.now)
+		g.updateRoundTrip(m.now)
 		silentAt = min(silentAt, g.detectSilence(m.now, pause))
 	}
 	return silentAt
 }
 
-// getQueueDelay returns how long a ping may wait in the node's queue.
+// getQueueDelay returns how long a ping may wait in the node's queue. The queue that a stall leaves must not hide the next one.
 func (l *link) getQueueDelay() time.Duration {
-	if l.status.Load == flow.LoadNormal {
+	if l.status.Load == flow.LoadNormal || l.keepsStalling {
 		return 0
 	}
 	return flow.MaxQueueDelay

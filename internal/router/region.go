@@ -14,8 +14,6 @@ const (
 	minSilentLinkCount = 3
 	// regionStallMargin replaces routing.StallMargin for those pings. It can be shorter, because one node's delay cannot exceed it.
 	regionStallMargin = 30 * time.Millisecond
-	// At most one in outlierDivisor of a region's nodes is an outlier.
-	outlierDivisor = 6
 )
 
 // region is the state of the links to one region's nodes, of all shards.
@@ -27,8 +25,7 @@ type region struct {
 	// roundTrip is the least of the links', which no single node's queue inflates.
 	roundTrip          time.Duration
 	publishedRoundTrip atomicDuration
-	// baseRoundTrip is the least recent roundTrip.
-	baseRoundTrip time.Duration
+	baseRoundTrip      routing.BaseRoundTrip
 	// roundPingCount counts the pings in the round of roundAt.
 	roundPingCount int
 	roundAt        clock.Instant
@@ -37,7 +34,7 @@ type region struct {
 
 func (m *monitor) getRegion(name string) *region {
 	if m.regions[name] == nil {
-		m.regions[name] = &region{isLocal: name == m.region, baseRoundTrip: DeadTimeout}
+		m.regions[name] = &region{isLocal: name == m.region}
 	}
 	return m.regions[name]
 }
@@ -60,7 +57,7 @@ func (l *link) addRoundPing(now clock.Instant) {
 // isExpectedToReply reports whether the silence of l says anything about its region. A node with a queue is merely slow.
 func (l *link) isExpectedToReply() bool { return l.IsConnected() && l.status.Load == flow.LoadNormal }
 
-func (g *region) updateRoundTrip() {
+func (g *region) updateRoundTrip(now clock.Instant) {
 	g.roundTrip = DeadTimeout
 	for _, l := range g.links {
 		if l.IsConnected() {
@@ -68,25 +65,7 @@ func (g *region) updateRoundTrip() {
 		}
 	}
 	g.publishedRoundTrip.store(g.roundTrip)
-	g.baseRoundTrip = min(g.baseRoundTrip+baseRoundTripDrift, g.roundTrip)
-}
-
-// markOutliers finds the few nodes that are much slower than their region, as on a busy host. Their reads
-// may leave the region. If many are slow, the region is overloaded, and its load stays there (I9).
-func (g *region) markOutliers(now clock.Instant) {
-	slowCount := 0
-	for _, l := range g.links {
-		l.isOutlier = l.health == healthReady && (l.status.Load != flow.LoadNormal || l.getPingDelay(now) > g.roundTrip+routing.StallMargin)
-		if l.isOutlier {
-			slowCount++
-		}
-	}
-	if slowCount <= len(g.links)/outlierDivisor {
-		return
-	}
-	for _, l := range g.links {
-		l.isOutlier = false
-	}
+	g.baseRoundTrip.RecordSample(now, g.roundTrip)
 }
 
 // detectSilence marks every link as stalled if the whole region is silent, without

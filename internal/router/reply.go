@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/prefetch"
@@ -28,8 +29,11 @@ type replyState struct {
 }
 
 // deliverResults consumes this dispatcher's results, up to the next of another.
-func (d *Dispatcher) deliverResults(connection *Connection, decoder *native.ResultsDecoder) {
+func (d *Dispatcher) deliverResults(receivedAt clock.Instant, connection *Connection, decoder *native.ResultsDecoder) {
 	c, prefetchedCount := d.channelsByLink[connection.link], 0
+	if c != nil {
+		d.sampleReplyDelay(c, decoder.PeekID())
+	}
 	for len(decoder.GetRest()) > 0 && decoder.PeekID()>>dispatcherIDShift == uint64(d.index) {
 		id, isDecoded := decoder.DecodeResult(&d.reply.Result)
 		if !isDecoded || c == nil {
@@ -42,11 +46,18 @@ func (d *Dispatcher) deliverResults(connection *Connection, decoder *native.Resu
 		if decoder.IsValueDiscarded {
 			c.window.replyBytes += float64(decoder.DiscardedBytes)
 		}
-		d.reply.Node, d.reply.Connection, d.reply.ReceivedAt = connection.peer, connection, d.now
+		d.reply.Node, d.reply.Connection, d.reply.ReceivedAt = connection.peer, connection, receivedAt
 		d.deliverReply(c, id, decoder.IsValueDiscarded)
 	}
 	if c != nil {
 		d.updateChannel(c, 0)
+	}
+}
+
+// sampleReplyDelay takes the first result of a frame. It omits writes, which take longer and get no hedge. It includes the reads that a hedge has ended.
+func (d *Dispatcher) sampleReplyDelay(c *channel, id uint64) {
+	if found := c.attempts.find(id); found != nil && (found.operation == nil || found.operation.isRead()) {
+		c.replyTimer.RecordReply(d.now.Sub(found.addedAt), c.roundTrip.load())
 	}
 }
 
@@ -78,9 +89,6 @@ func (d *Dispatcher) deliverReply(c *channel, id uint64, isValueDiscarded bool) 
 	for found := c.attempts.find(id); found != nil && id < c.attempts.unsentID; found = c.attempts.find(id) {
 		reply.SentAt = found.addedAt
 		nextID, isResidentOnly := id+uint64(found.duplicateOffset), found.isResidentOnly
-		if c.role == roleGateway && found.operation != nil && found.operation.isRead() {
-			c.replyDelay += (min(d.now.Sub(found.addedAt), hedgeDelay) - c.replyDelay) / replyDelayDivisor
-		}
 		// A gateway with spare capacity passes on the refusals of one node, which do not concern other keys.
 		if isShed && (c.role == roleNode || !c.hasSpareCapacity()) {
 			c.throttle.RecordRefused()
@@ -112,6 +120,11 @@ func (d *Dispatcher) handleDecline(c *channel, operation *Operation) {
 	reply := &d.reply
 	if reply.Status == frontend.StatusRefused && reply.Code == frontend.RefusalOverBudget {
 		c.hedgesResumeAt = d.now.Add(HedgePause)
+	}
+	// A process that resumes from a stall sheds its queue, and the hedge may be about to succeed.
+	if reply.Status == frontend.StatusRefused && reply.Code == frontend.RefusalOverloaded && operation.isRead() && operation.promoteSecondAttempt() {
+		d.keepFallback(operation)
+		return
 	}
 	target := d.selectRedirect(c, operation)
 	switch {

@@ -18,13 +18,24 @@ func (c *Connection) reserveFrame(frameBytes int) bool {
 		return false
 	}
 	usedBytes.Add(int64(frameBytes))
-	c.reservedBytes, c.partial = frameBytes, append(make([]byte, 0, frameBytes), c.partial...)
+	c.reservedBytes, c.partial = frameBytes, append(c.router.limits.takeFrameBuffer(frameBytes), c.partial...)
 	return true
+}
+
+// takeFrameBuffer reuses the buffer of the previous large frame if it has about the same size. With a new one
+// for each frame, a small heap needs so many collections that the runtime lets it exceed its limit.
+func (l *limits) takeFrameBuffer(frameBytes int) (buffer []byte) {
+	buffer, l.spareFrame = l.spareFrame, nil
+	if cap(buffer) < frameBytes || cap(buffer) > frameBytes+frameBytes/8 {
+		return slices.Grow([]byte(nil), frameBytes)
+	}
+	return buffer[:0]
 }
 
 func (c *Connection) releaseFrame() {
 	if c.reservedBytes > 0 {
 		c.router.limits.incompleteReplyBytes.Add(-int64(c.reservedBytes))
+		c.router.limits.spareFrame = c.partial
 	}
 	c.partial, c.reservedBytes, c.discardedBytes = emptyBuffer(c.partial), 0, 0
 }
@@ -56,7 +67,7 @@ func (d *Dispatcher) queueDiscardedRead(operation *Operation) {
 		return
 	}
 	d.timers.watch(operation)
-	operation.primary = attemptRef{&d.discarded, d.discarded.attempts.add(operation, d.now)}
+	operation.setPrimary(attemptRef{&d.discarded, d.discarded.attempts.add(operation, d.now)})
 	d.router.limits.lacksReplyMemory.Store(true)
 }
 

@@ -91,6 +91,23 @@ func TestIncompleteRepliesOfAllNodesShareOneLimit(t *testing.T) {
 	}
 }
 
+func TestConsecutiveLargeRepliesShareOneBuffer(t *testing.T) {
+	f, buffers := startSlowNodes(t, 0), map[*byte]bool{}
+	for id := range 3 {
+		value := largeValue[id*1000:]
+		f.start(Operation{Key: []byte("large")})
+		frame := encodeResults(id, answerFields, value)
+		f.deliverChunks(frame[:len(frame)/2], turnInputBytes)
+		buffers[&f.sockets[0].connection.partial[0]] = true
+		if f.deliverChunks(frame[len(frame)/2:], turnInputBytes); len(f.outcomes) != id+1 || !bytes.Equal(f.outcomes[id].Value, value) {
+			t.Fatalf("outcome count = %d, expected %d with the value of reply %d", len(f.outcomes), id+1, id)
+		}
+	}
+	if len(buffers) != 1 {
+		t.Errorf("buffer count = %d, expected 1", len(buffers))
+	}
+}
+
 func TestDiscardedValueIsReadAgain(t *testing.T) {
 	for name, releaseMemory := range map[string]func(*fixture){
 		"the slow reply ends":        func(f *fixture) { f.deliver(1, make([]byte, missingReplyBytes)) },

@@ -29,7 +29,7 @@ func (d *Dispatcher) tryResidentRead(operation *Operation, target *channel) bool
 	if owner == nil || owner.isOutlier || owner.isAvoided || owner.status.Load != flow.LoadNormal || owner.connection.getReceivedAt() <= owner.residentPausedUntil {
 		return false
 	}
-	operation.primary = d.addAttempt(operation, owner)
+	operation.setPrimary(d.addAttempt(operation, owner))
 	owner.attempts.getSlot(operation.primary.id).isResidentOnly = true
 	owner.residentEndID = operation.primary.id + 1
 	return true
@@ -49,8 +49,10 @@ func (d *Dispatcher) expireResidentReads(c *channel) {
 	for id, operation := range c.attempts.listAddedBefore(&c.residentCursor, d.now.Add(-timeout)) {
 		if operation != nil && c.attempts.getSlot(id).isResidentOnly && operation.primary == (attemptRef{c, id}) {
 			c.residentPausedUntil = d.now
-			operation.primary, operation.secondary = attemptRef{}, operation.primary
-			d.route(operation)
+			if !operation.promoteSecondAttempt() {
+				operation.setPrimary(attemptRef{})
+				d.route(operation)
+			}
 		}
 	}
 }

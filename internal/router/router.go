@@ -19,6 +19,7 @@ import (
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend/native"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/routing"
 	"example.com/lodestar/internal/placement"
 )
@@ -58,6 +59,8 @@ type Config struct {
 	StartupTimeout time.Duration
 	// NeedsEvidence asks for each answer's evidence.
 	NeedsEvidence bool
+	// BoundsWrites gives each write a deadline in its server's clock. It requires NeedsEvidence.
+	BoundsWrites bool
 	// UsesGateways sends pages to the region's gateways, if it has any.
 	UsesGateways bool
 	// DispatcherCount is 1 by default, and at most MaxDispatcherCount. The limits above apply to their sum.
@@ -70,8 +73,8 @@ type Statistics struct {
 	MessageCount, StallCount uint64
 	attemptCounts
 	PendingKeyCount, PendingWriteBytes int
-	// BusyLinkCount counts the links that have an open attempt.
-	LinkCount, ReadyLinkCount, BusyLinkCount int
+	// BusyLinkCount counts the links that have an open attempt, and StallingLinkCount those that keep stalling.
+	LinkCount, ReadyLinkCount, BusyLinkCount, StallingLinkCount int
 }
 
 // attemptCounts is the part of Statistics that dispatchers count.
@@ -86,6 +89,8 @@ type Router struct {
 	// The monitor stores these two. Each of its ticks is followed by one of every active dispatcher.
 	topology  atomic.Pointer[topology]
 	tickCount atomic.Uint64
+	// resumedAt is the clock.Instant of the latest tick that a pause of this process has delayed.
+	resumedAt atomic.Int64
 	limits    limits
 
 	// mutex guards monitor. It is never held during I/O, the encoding of a batch or a call of a Handler.
@@ -186,6 +191,9 @@ func (r *Router) HasPlacement() bool {
 	defer r.unlockMonitor()
 	return r.lockMonitor(clock.Never).hasPlacement()
 }
+
+// GetShardCount returns 1 until the router has a map.
+func (r *Router) GetShardCount() keyspace.ShardCount { return r.topology.Load().shardCount }
 
 // IsReady reports whether a gateway, or a node of the shard with this index, is ready.
 func (r *Router) IsReady(shardIndex int) bool {

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"math"
@@ -52,7 +53,11 @@ func (f *fixture) startRouter(now clock.Instant, config Config) {
 	f.Dispatcher = f.dispatchers[0]
 }
 
-func (f *fixture) HandleOutcome(outcome *Outcome) { f.outcomes = append(f.outcomes, *outcome) }
+func (f *fixture) HandleOutcome(outcome *Outcome) {
+	kept := *outcome
+	kept.Value = bytes.Clone(outcome.Value)
+	f.outcomes = append(f.outcomes, kept)
+}
 
 func newFixture(config Config) *fixture {
 	f := new(fixture)
@@ -125,10 +130,10 @@ func TestWriteOnALostConnectionIsUnknownAndNeverResent(t *testing.T) {
 
 func TestHedgeRefusalDoesNotEndARead(t *testing.T) {
 	f := newFixture(Config{Timeout: 10 * time.Second})
-	for range int(2 / hedgeShare) {
+	for range 40 {
 		f.start(Operation{})
 	}
-	f.runFor(2*hedgeDelay, 0, 1)
+	f.runFor(2*routing.MaxReplyTimeout, 0, 1)
 	f.deliverResult(1, frontend.Result{Status: frontend.StatusRefused})
 	f.runFor(3*time.Second, 0, 1)
 	f.deliverResult(0, frontend.Result{Status: frontend.StatusOK})

@@ -1,6 +1,9 @@
 package router
 
 import (
+	"cmp"
+	"slices"
+
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/keyspace"
@@ -24,6 +27,7 @@ type routeTable struct {
 	owners routing.Owners[channel]
 	// localChannels and remoteChannels list the channels that have at least a given health.
 	localChannels, remoteChannels [healthReady + 1][]*channel
+	hasStallingNode               bool
 	// noOriginUntil holds, by region, the time until which writes avoid it.
 	noOriginUntil map[string]clock.Instant
 	// parked has no link. It holds the operations that wait for one.
@@ -38,6 +42,7 @@ func (t *routeTable) setState(region string, state *shardState, channelsByLink m
 	for index, l := range t.nodeLinks {
 		channels[index] = channelsByLink[l]
 	}
+	t.hasStallingNode = slices.ContainsFunc(channels, func(c *channel) bool { return c.keepsStalling })
 	if len(channels) > 0 {
 		t.owners = routing.NewOwners(t.placement, region, channels)
 	}
@@ -67,31 +72,25 @@ func (t *routeTable) hasChannel(level health) bool {
 // owner's failure, so an urgent operation goes to the remote owner first. So does
 // every operation while most local nodes are out, which would overload the rest.
 func (t *routeTable) selectChannel(operation *Operation, level health, excluded *channel, isUrgent bool) *channel {
+	if t.hasStallingNode && operation.isRead() {
+		if owner := t.selectStallingOwner(operation.slot, excluded); owner != nil {
+			return owner
+		}
+		// Another local node would have to detect each of the owner's stalls by itself.
+		local := t.owners.GetLocal(t.owners.GetPartition(operation.slot))
+		isUrgent = isUrgent || local != nil && local.keepsStalling
+	}
 	localChannels := t.localChannels[level]
 	usesLocalNodes := !isUrgent && 2*len(localChannels) >= len(t.localChannels[healthUnusable])
 	owner := t.findLocalOwner(operation.slot, level, excluded)
-	// A hot key's copies come from its owner, and a node that is warming has no time to spare.
-	if operation.isHot && usesLocalNodes && (owner == nil || !t.isWarming(owner, operation.slot)) {
-		if c := selectByIndex(localChannels, uint(operation.page.sequence), excluded); c != nil && c.hasSpareCapacity() {
-			return c
-		}
-	}
 	if owner != nil {
 		return t.avoidOutlier(t.avoidWarmingOwner(owner, operation.slot, excluded), operation, excluded)
 	}
 	// The slot selects the substitute, so that one node holds a key's fill and copy.
 	index := uint(operation.slot)
-	if operation.isHot {
-		index = uint(operation.page.sequence)
-	}
 	substitute := selectByIndex(localChannels, index, excluded)
 	if substitute != nil && usesLocalNodes && len(localChannels) <= MaxSubstituteRegionSize && substitute.hasSpareCapacity() {
 		return substitute
-	}
-	if operation.isHot && !isUrgent {
-		if c := selectByIndex(t.remoteChannels[level], index, excluded); t.canSubstitute(c) {
-			return c
-		}
 	}
 	if owner := t.findRemoteOwner(operation.slot, level, excluded); owner != nil {
 		return owner
@@ -103,6 +102,25 @@ func (t *routeTable) selectChannel(operation *Operation, level health, excluded 
 		return remote
 	}
 	return nil
+}
+
+// selectStallingOwner returns nil unless all warm owners other than excluded keep stalling. Any other node
+// could only wait for them, so a read does that itself, also during their stalls.
+func (t *routeTable) selectStallingOwner(slot keyspace.Slot, excluded *channel) *channel {
+	var running, stalled *channel
+	for owner := range t.owners.ListAll(t.owners.GetPartition(slot)) {
+		switch {
+		case owner == excluded || t.isWarming(owner, slot):
+		case owner.willResume:
+			stalled = cmp.Or(stalled, owner)
+		case owner.health != healthReady:
+		case !owner.keepsStalling:
+			return nil
+		case running == nil || !running.isLocal && slot%2 == 0:
+			running = owner
+		}
+	}
+	return cmp.Or(running, stalled)
 }
 
 // canSubstitute reports whether c, which may be nil, can take a key that it does not own.

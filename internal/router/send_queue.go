@@ -160,7 +160,7 @@ func (m *monitor) sendMessage(l *link, lastBatch []byte) {
 	message := m.schedule.message[:0]
 	message = append(message, q.control...)
 	// A ping travels with the requests to a node, so a link in use needs no additional write.
-	if q.needsPing || l.role == roleNode && l.IsPingDue(m.now, activeProbeInterval) {
+	if q.needsPing || l.role == roleNode && l.IsPingDue(m.now, routing.ProbeInterval) {
 		message = native.AppendFrame(m.appendAnnouncement(message, l), native.TypePing, nil)
 		l.RecordPing(m.now)
 		q.pingedMessage = q.messageCount

@@ -103,7 +103,7 @@ func (s *socket) serve(ctx context.Context, region, hostPort string, connection 
 	}
 	conn = rawsocket.Wrap(conn)
 	if tcp, isTCP := conn.(*rawsocket.Conn); isTCP && connection.link.role == roleNode && s.driver.getInputLoop() != nil {
-		polled := multiplex.NewConn(tcp.TCPConn)
+		polled := multiplex.NewConn(tcp.Socket)
 		secured, err := s.secure(ctx, polled, hostPort)
 		if err == nil {
 			s.driver.getInputLoop().attachSocket(s, polled, secured, connection)

@@ -32,9 +32,13 @@ func (m *monitor) resumeTicks() { m.tickAt = min(m.tickAt, m.now.Add(TickInterva
 func (m *monitor) tick() {
 	// After a late tick, this process did not run, so it could not read its sockets either.
 	pause := max(m.now.Sub(m.tickAt)-TickInterval, 0)
+	if pause > 0 {
+		m.router.resumedAt.Store(int64(m.now))
+	}
 	m.tickAt = m.now.Add(idleGatewayProbeInterval)
 	m.rotateCredentials()
 	silentAt := m.detectStalls(pause)
+	m.markOutliers()
 	m.updateHealth(m.links...)
 	for _, l := range m.links {
 		dueAt := m.maintainLink(l)

@@ -15,7 +15,7 @@ import (
 // topology is all that a dispatcher knows of the fleet. It is immutable once it is published.
 type topology struct {
 	topologySettings
-	// links omits the seeds.
+	// links has only those that take requests.
 	links  []linkState
 	shards []shardState
 	// gatewayChoices indexes the links that take pages.
@@ -42,6 +42,8 @@ type linkState struct {
 	regionName         string
 	shardIndex         int
 	isLocal, isStalled bool
+	// willResume is true if a ready node that keeps stalling is in another brief stall.
+	willResume bool
 	// Round trips change with each pong, which is too often for a new topology. Only a node has a regionRoundTrip.
 	roundTrip, regionRoundTrip *atomicDuration
 }
@@ -52,9 +54,9 @@ type condition struct {
 	role   role
 	// isAvoided lasts from a status with HasManySenders until the node is warm. Its senders have left by then, so the status does not.
 	isAvoided bool
-	// isOutlier is true while the node is one of a few slow ones in its region.
-	isOutlier bool
-	status    native.Status
+	// keepsStalling is true while the process is one of a few that stall repeatedly. isOutlier is true for such a node, and for one of a few slow ones.
+	isOutlier, keepsStalling bool
+	status                   native.Status
 }
 
 func (c *condition) hasSpareCapacity() bool {
@@ -104,7 +106,7 @@ func (m *monitor) describeTopology(t *topology) {
 		if l.role == roleGateway && slices.Contains(m.gateways.choices, l) {
 			t.gatewayChoices = append(t.gatewayChoices, len(t.links))
 		}
-		if l.role != roleSeed {
+		if l.role.takesRequests() {
 			t.links = append(t.links, m.describeLink(l))
 		}
 	}
@@ -127,6 +129,7 @@ func (m *monitor) describeLink(l *link) linkState {
 	}
 	if l.role == roleNode {
 		state.shardIndex, state.regionRoundTrip = l.shard.index, &l.region.publishedRoundTrip
+		state.willResume = state.isStalled && l.keepsStalling && l.duty == dutyActive && l.status.IsReady && l.GetSilence(m.now) < routing.BriefStallDuration
 	}
 	return state
 }

@@ -71,6 +71,7 @@ func newSlowLink(valueBytes, repliesPerTick int) *slowLink {
 
 func TestRepliesToExpiredReadsDoNotOutlastASpike(t *testing.T) {
 	testsize.SkipIfShort(t)
+	t.Parallel()
 	const repliesPerSecond = 1000
 	for _, valueBytes := range []int{100, 4 << 10, 64 << 10} {
 		for _, readsPerTick := range []int{20, 50, 100} {

@@ -13,7 +13,7 @@ import (
 
 func TestRelayedWriteCarriesItsDeadlineInTheNodesClock(t *testing.T) {
 	f, member := new(fixture), wire.Member{Name: "node", Region: "r0"}
-	f.startRouter(clock.Instant(time.Hour), Config{Region: "r0", NeedsEvidence: true, Timeout: time.Second})
+	f.startRouter(clock.Instant(time.Hour), Config{Region: "r0", NeedsEvidence: true, BoundsWrites: true, Timeout: time.Second})
 	f.SetPlacement(f.now, &placement.Map{
 		Epoch: 1, PartitionCount: 1, Nodes: []placement.Node{{Member: member}}, Regions: []placement.Region{{Name: "r0", Owners: []placement.NodeIndex{0}}},
 	})

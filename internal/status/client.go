@@ -8,11 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
-
-	"example.com/lodestar/internal/security/pki"
 )
 
 const (
@@ -31,6 +31,8 @@ type Client struct {
 	Seeds []Member
 	// Timeout bounds each call of Call. The default is DefaultTimeout.
 	Timeout time.Duration
+	// RequestsHotKeys asks for Process.HotKeys with each status.
+	RequestsHotKeys bool
 }
 
 // ReplyError is an HTTP reply other than 200.
@@ -55,6 +57,20 @@ func (c *Client) Send(ctx context.Context, method, httpAddr, path string, body i
 	if err != nil {
 		return nil, err
 	}
+	return c.sendRequest(request)
+}
+
+// SendForm posts form, without a timeout.
+func (c *Client) SendForm(ctx context.Context, httpAddr, path string, form url.Values) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+httpAddr+path, strings.NewReader(form.Encode()))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	return c.sendRequest(request)
+}
+
+func (c *Client) sendRequest(request *http.Request) (*http.Response, error) {
 	response, err := c.HTTP.Do(request)
 	if urlError, isURLError := errors.AsType[*url.Error](err); isURLError {
 		return nil, urlError.Err // the caller names the process
@@ -108,6 +124,7 @@ func (c *Client) CallMember(ctx context.Context, method string, member Member, p
 func (c *Client) FetchProcess(ctx context.Context, member Member, needsPlacement bool) Process {
 	process := c.fetchAtAddress(ctx, member, needsPlacement)
 	if !member.matchesProcess(&process) {
+		c.HTTP.CloseIdleConnections() // The next request resolves the name again.
 		return newDisplacedProcess(member, &process)
 	}
 	return process
@@ -115,8 +132,9 @@ func (c *Client) FetchProcess(ctx context.Context, member Member, needsPlacement
 
 // matchesProcess reports whether process has m's identity. A member without a name matches any process.
 func (m Member) matchesProcess(process *Process) bool {
-	// The other roles are named by the reader's config file.
-	hasOwnName := m.Role == pki.RoleCache || m.Role == pki.RoleGateway
+	// The other roles are named by the reader's config file. An IP address identifies them, but a DNS record may be stale.
+	host, _, _ := net.SplitHostPort(m.HTTPAddr)
+	hasOwnName := m.Role.ServesKeys() || net.ParseIP(host) == nil
 	return m.Name == "" || m.Role == process.Role && m.Shard == process.Shard && (!hasOwnName || m.Name == process.Name)
 }
 
@@ -132,7 +150,7 @@ func newDisplacedProcess(member Member, actual *Process) Process {
 // fetchAtAddress returns the status of the process at member's address, or member as unreachable.
 func (c *Client) fetchAtAddress(ctx context.Context, member Member, needsPlacement bool) Process {
 	var process Process
-	err := c.Call(ctx, http.MethodGet, member.HTTPAddr, fmt.Sprintf("%s?placement=%t", Path, needsPlacement), nil, &process)
+	err := c.Call(ctx, http.MethodGet, member.HTTPAddr, fmt.Sprintf("%s?placement=%t&hot_keys=%t", Path, needsPlacement, c.RequestsHotKeys), nil, &process)
 	if err == nil && process.FormatVersion != FormatVersion {
 		err = fmt.Errorf("status has format version %d, expected %d", process.FormatVersion, FormatVersion)
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // Path is where every role serves its Process. The query placement=true adds the
-// list of cache nodes.
+// list of cache nodes, and hot_keys=true the hottest keys.
 const Path = "/v1/status"
 
 // Reporter is the state machine of a role.
@@ -20,8 +20,8 @@ type Reporter interface {
 	GetStatus(needsPlacement bool) Process
 }
 
-// NewHandler returns the handler of Path for a process that starts now.
-func NewHandler(self Member, env rpc.Env, reporter Reporter, getAuthorities func() *Authorities) http.Handler {
+// NewHandler returns the handler of Path for a process that starts now. complete adds, outside the turns, what reporter does not know.
+func NewHandler(self Member, env rpc.Env, reporter Reporter, complete func(*Process, *http.Request)) http.Handler {
 	startedAt := time.Now()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var process Process
@@ -33,7 +33,7 @@ func NewHandler(self Member, env rpc.Env, reporter Reporter, getAuthorities func
 		}
 		process.Name, process.Region, process.Shard, process.HTTPAddr = self.Name, self.Region, self.Shard, request.Host
 		process.StartedUnixMS, process.UptimeSeconds = startedAt.UnixMilli(), time.Since(startedAt).Seconds()
-		process.Authorities = getAuthorities()
+		complete(&process, request)
 		WriteJSON(writer, process)
 	})
 }

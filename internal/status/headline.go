@@ -83,6 +83,7 @@ func BuildHeadline(fleet *Fleet, traffic *Traffic) *Headline {
 		h.addOutcomes(" at cache nodes", traffic.Nodes)
 	}
 	h.addProcessCauses(fleet.Processes)
+	h.addReplicaCauses(fleet)
 	if fleet.IsSharded() {
 		h.addShardCauses(fleet)
 	} else {
@@ -112,7 +113,7 @@ func (h *Headline) addOutcome(subject string, total uint64, names []string, coun
 			parts = append(parts, FormatShare(count, total)+" "+names[index])
 		}
 	}
-	h.Outcomes = append(h.Outcomes, subject+": "+cmp.Or(strings.Join(parts, ", "), "none")+".")
+	h.Outcomes = append(h.Outcomes, subject+": "+cmp.Or(strings.Join(parts, ", "), "no traffic")+".")
 	if IsBelowTarget(counts[0], total) {
 		h.Health = HealthFailing
 	}
@@ -147,6 +148,10 @@ func (h *Headline) addOriginCauses(subject string, origin *Origin) {
 	}
 	if origin.RejectedTotal > 0 {
 		h.addCause(HealthFailing, "Budget violated: %s has rejected %s reads.", subject, humanize.Comma(origin.RejectedTotal))
+	}
+	// Before PostgreSQL 17 that may have no remedy, so it leaves the health as it is.
+	if hosts := origin.StandbysWithoutSlot; len(hosts) > 0 {
+		h.addCause(HealthGood, "Warning: promoting %s would discard the caches, because it has no synchronized replication slot of %s.", strings.Join(hosts, " or "), subject)
 	}
 	if origin.IsBudgetNearlyExhausted() {
 		h.addCause(HealthImpaired, "Misses use %d%% of %s's budget.", 100*origin.ReadsLastSecond/int64(max(origin.Budget, 1)), subject)

@@ -62,6 +62,12 @@ type Process struct {
 	Admission *Admission `json:"admission,omitempty"`
 	Origin    *Origin    `json:"origin,omitempty"`
 
+	// Families counts the reads of a cache node or gateway by family. Frequent outcomes are estimates.
+	Families map[string]Reads `json:"family_reads_total,omitempty"`
+	// HotKeys is set by a cache node or gateway that is asked for it. It sets HidesHotKeys instead for a credential without read access.
+	HotKeys      []HotKey `json:"hot_keys,omitempty"`
+	HidesHotKeys bool     `json:"hides_hot_keys,omitempty"`
+
 	// AssignedPartitions is the number that the latest map gives a cache node, reachable or not. Collect sets it.
 	AssignedPartitions int `json:"assigned_partitions,omitempty"`
 	// Placement is set by a cache node or a log replica that is asked for it.
@@ -159,6 +165,8 @@ type LogPeer struct {
 
 // Admission is the status of an admission server.
 type Admission struct {
+	// IsStandby is set while the servers of another region, nearer to the active origin replica, hold the permits.
+	IsStandby bool `json:"is_standby,omitempty"`
 	// Permits counts those whose first window has passed.
 	Permits          int    `json:"permits"`
 	QueuedKeys       int    `json:"queued_keys"`
@@ -181,10 +189,22 @@ type Origin struct {
 	SequencedIndex   uint64 `json:"sequenced_index"`
 	// Epoch is the one that the log has committed for this process, or 0.
 	Epoch uint64 `json:"epoch,omitempty"`
+	// IsStandby is set on a replica that is not the active one. LagRecords is its distance from the log's head.
+	IsStandby  bool   `json:"is_standby,omitempty"`
+	LagRecords uint64 `json:"lag_records,omitempty"`
+	// IsCopying is set while a standby copies the rows of the active replica.
+	IsCopying bool `json:"is_copying,omitempty"`
+	// LogEpoch is the log's last epoch that the process knows of, and ActiveAddress the RPC address of its holder.
+	LogEpoch      uint64 `json:"log_epoch,omitempty"`
+	ActiveAddress string `json:"active_address,omitempty"`
+	// PreferredReplica is the one to which the origin returns. It is empty without standbys.
+	PreferredReplica string `json:"preferred_replica,omitempty"`
 	// IsBudgetAwaitingLog is set until the log can expose a copy of the origin's directory from before the last lowering.
 	IsBudgetAwaitingLog bool `json:"is_budget_awaiting_log,omitempty"`
 	// KeyCount estimates the keys that have a value. It is 0 if that is unknown.
 	KeyCount uint64 `json:"key_count,omitempty"`
+	// StandbysWithoutSlot lists the database's promotable standbys whose promotion would discard the caches.
+	StandbysWithoutSlot []string `json:"standbys_without_slot,omitempty"`
 	// Export is nil unless one is in progress.
 	Export *Export `json:"export,omitempty"`
 }

@@ -19,8 +19,9 @@ type Shard struct {
 	ServerStates map[State]int `json:"server_states"`
 	// MaxProofAgeSeconds is nil if no reachable node has a proof.
 	MaxProofAgeSeconds *float64 `json:"max_proof_age_seconds"`
-	// Origin is nil if the origin is unreachable.
-	Origin *Origin `json:"origin"`
+	// Origin is that of the active replica, which ActiveOrigin names. It is nil if that is unreachable.
+	Origin       *Origin `json:"origin"`
+	ActiveOrigin string  `json:"active_origin,omitempty"`
 }
 
 func summarizeShards(processes []Process) []Shard {
@@ -53,7 +54,7 @@ func (s *Shard) addProcess(process *Process) {
 	if process.Cache != nil {
 		s.MaxProofAgeSeconds = findMaximum(s.MaxProofAgeSeconds, process.Cache.ProofAgeSeconds)
 	}
-	s.Origin = cmp.Or(s.Origin, process.Origin)
+	s.addOrigin(process)
 }
 
 // FormatSlots returns text such as "0-4095".
@@ -114,6 +115,7 @@ func (origins Origins) Sum() (sum *Origin) {
 			continue
 		}
 		sum = cmp.Or(sum, new(Origin))
+		sum.StandbysWithoutSlot = append(sum.StandbysWithoutSlot, origin.StandbysWithoutSlot...)
 		sum.Budget += origin.Budget
 		sum.TargetBudget += origin.TargetBudget
 		sum.ConfiguredBudget += origin.ConfiguredBudget

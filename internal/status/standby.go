@@ -7,18 +7,28 @@ const (
 	RestoreStandbyPath  = "/v1/standbys/restore"
 )
 
-// StandbyRequest names a standby by its slot, its application_name or its host in url.
+// StandbyRequest selects a standby by the Name of a Standby.
 type StandbyRequest struct {
 	Target string `json:"target"`
 }
 
-// Standby describes the PostgreSQL standbys that have one name on the primary.
+// StandbyState says whether markers wait for a Standby.
+type StandbyState string
+
+// Markers wait for a standby in the first three states.
+const (
+	StandbyPromotable   StandbyState = "promotable"
+	StandbyUnidentified StandbyState = "unidentified"
+	StandbyUnlisted     StandbyState = "not in url"
+	StandbyWithdrawn    StandbyState = "withdrawn"
+	StandbyPrimary      StandbyState = "current or former primary"
+)
+
+// Standby describes a host of a PostgreSQL origin's url, or a connection or slot on the primary for which none accounts.
 type Standby struct {
-	// Name is empty for a host of url that the origin has never identified.
-	Name  string   `json:"name"`
-	Hosts []string `json:"hosts,omitempty"`
-	// Count is 0 if the name is withdrawn.
-	Count int `json:"count"`
+	// Name is HOST:PORT for a host, and otherwise NAME@ID.
+	Name  string       `json:"name"`
+	State StandbyState `json:"state"`
 	// Problem is empty unless markers wait for it in vain.
 	Problem string `json:"problem,omitempty"`
 }

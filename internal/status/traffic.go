@@ -80,8 +80,9 @@ func (p *Process) getCounters() (_ Outcomes, refusals map[string]uint64, servesC
 type Traffic struct {
 	Duration time.Duration
 	// Nodes is the sum of Regions, and Gateways that of GatewayRegions.
-	Nodes, Gateways         Outcomes
-	Regions, GatewayRegions map[string]Outcomes
+	Nodes, Gateways               Outcomes
+	Regions, GatewayRegions       map[string]Outcomes
+	NodeFamilies, GatewayFamilies map[string]Reads
 	// Refusals counts the cache nodes' refusals by the name of their code.
 	Refusals map[string]uint64
 }
@@ -90,6 +91,7 @@ type Traffic struct {
 // pair it omits a process that either lacks, unless the process has started in between.
 func CountTraffic(fleets ...*Fleet) *Traffic {
 	t := &Traffic{Regions: map[string]Outcomes{}, GatewayRegions: map[string]Outcomes{}, Refusals: map[string]uint64{}}
+	t.NodeFamilies, t.GatewayFamilies = map[string]Reads{}, map[string]Reads{}
 	for index := 1; index < len(fleets); index++ {
 		t.addInterval(fleets[index-1], fleets[index])
 	}
@@ -127,6 +129,13 @@ func (t *Traffic) addProcess(earlier, current *Process) {
 	outcomes = outcomes.subtract(earlierOutcomes)
 	for code, count := range refusals {
 		t.Refusals[code] += count - earlierRefusals[code]
+	}
+	families := t.NodeFamilies
+	if current.Gateway != nil {
+		families = t.GatewayFamilies
+	}
+	for name, reads := range current.Families {
+		families[name] = families[name].Add(reads.Subtract(earlier.Families[name]))
 	}
 	if current.Gateway != nil {
 		t.Gateways = t.Gateways.add(outcomes)

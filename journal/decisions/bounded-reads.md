@@ -24,10 +24,33 @@ No read depends on an estimate, and the one excess that remains is paid for in a
    simplifies that for the branch. So the order keeps all columns, while the equalities are still index conditions, and still prune partitions. It works alike on 15 to 18.
 3. **Hidden bounds.** A page's last key is `(SELECT $1)`, which the planner cannot look up in an index.
 4. **A guard in the `LIMIT`.** It raises an error unless the key's index is valid and usable, so a query that races a dropped index, or meets `indcheckxmin`, reads no row instead of the table.
+   It also walks the indexes that are attached to that one, because PostgreSQL attaches an index of any directions.
 5. **Overhead.** Before each page, `EXPLAIN` gives its plan. A `Merge Append` of N inputs reads N − 1 rows ahead, and the page takes those permits too. A plan with a sort is refused, and the page's guard fails if the partitions have changed since.
 
 A page waits for 8 times its overhead, so that it wastes at most an eighth. Permits that wait are lost to misses, so past a tenth of the budget it waits for only twice its overhead, and never for over half of the budget.
 A budget below twice the number of merged partitions is an error that names the budget needed. Cursors and exports keep their formats, because pages keep their order.
+
+### A guard that is later than its planner
+
+An independent test ran lookups beside a loop of `ATTACH`, `DETACH`, `DROP INDEX` and `REINDEX`. In 3 of 26 runs, on versions 15 and 18, one key read 100 rows.
+`DETACH CONCURRENTLY` waits only for sessions that have locked the direct parent. A lookup that had its snapshot, but had not yet locked a sub-partitioned parent, planned the partition, and its guard then saw it detached.
+The first guess, a lookup of several keys, did not reproduce it: that one prunes again when it executes.
+
+The description, which precedes the planner, now has the guard for every partitioned table. A partition that is attached after it, and detached before the execution, passes both guards, and leaves no trace in the catalogs.
+With 64 hash partitions, in two alternating runs on three cores of a busy machine, the second guard took one key from 2.0 and 2.6 ms to 2.7 and 3.4 ms, and made no visible difference to 64 keys or a page.
+
+Once the planner has locked a partition, no `DETACH` or `ATTACH` of it can finish. So the only bad plan is one with a table that is no partition at the execution, and that table's rows can say so themselves.
+A read of a sub-partitioned table therefore has a third guard, as its first filter: a row whose `tableoid` is not in the tree raises the error. It reads one row, which its permit covers, instead of 100 in the test.
+The filter must run before the key's equalities, which reject most rows. PostgreSQL sorts filters by cost, and `= ANY` of one element costs half an operator, so any comparison would be too late.
+A subscript into a `jsonb` object costs nothing, and is a binary search. Pages had the same hole, and have the same guard. Other partitioned tables lack it, and their `LIMIT` fails once they have a sub-partition, until the next description.
+
+| Option, none built | Why not |
+| --- | --- |
+| Lock each sub-partitioned parent first. `pg_get_partition_constraintdef` does that without a grant. | Every miss would wait for any locked parent. |
+| Lock only the key's parents, by planning the query twice | The key can move to a default partition in between. |
+| Look for a lock on a table outside the tree, in `pg_locks` | Each query would take all of the lock manager's locks. |
+| Prune again at the execution | The planner removes an `Append` of one input, and its pruning with it. |
+| `REPEATABLE READ` | The planner sees an attached partition whatever its snapshot, and the guard would not. |
 
 ## Other options
 
@@ -36,6 +59,7 @@ A budget below twice the number of merged partitions is an error that names the 
 | Scan each leaf partition by its own name. Not built. | It has no overhead, but a grant on a partitioned table does not cover its partitions. Each new partition would stop `warm` for a role with the documented grants. A hash partition cannot be selected through its parent. |
 | Charge afterwards, from `pg_stat_get_xact_tuples_fetched`. Not built. | The second in which the query ran is already over the budget, and a query that times out, which is the worst one, reports nothing. |
 | Charge for every partition, from the catalogs. Not built. | Range partitions in key order need no merge, and would have lost their scans at low budgets. |
+| Check the indexes only of partitions that the origin does not know (6a854304). | A partition that is detached, reindexed and attached again keeps its OID. The up to 3 extra rows that tests counted with it were those of `pg_inherits`, not of the table. |
 | Closed ranges instead of equalities. | Tried earlier: before version 17, one absent key read 769 index pages instead of 3. |
 | Read the key's successor with `>=`, and compare outside. Not built. | Pruning needs equalities, which would filter the successors out again. |
 | Count the overhead before taking the origin's own permits. | Built first. It needed an all-or-nothing path in the gate, and left a longer time for the partitions to change. |
@@ -58,6 +82,8 @@ They also include the [size checks](large-rows.md), which were not measured apar
 | 64 hash partitions | 1 key | 0.91 to 1.10 | 1.17 to 1.31 |
 | 64 hash partitions | 64 keys | 1.7 to 2.3 | 1.8 to 3.4 |
 | 64 hash partitions | A page of 4,000 | 5.7 to 6.7 | 5.6 to 8.3 |
+
+The walk of the attached indexes was added later. With 64 hash partitions, in three alternating runs on three cores of a busy machine, one key took 3.0 to 4.1 ms with it and 3.1 to 3.9 without, and 64 keys 6.5 to 8.3 against 6.1 to 7.6.
 
 Exports on real processes, one run each. At a budget of 40,000 the default of 20,000 rows/s limits them.
 

@@ -26,3 +26,36 @@ A node's credentials can now lower the budget. A wrong clock errs low: the opera
 
 **Limits.** A holder that is paused or cut off has no effect until it connects. By the timeouts, that can be half a second too late for a sole holder whose dial to a silent host was pending.
 If nothing survives, only the operator knows, so the restore procedure goes through `create-log --budget`.
+
+## Why a silent holder cannot be awaited
+
+The origin, the log and the database's record are the same bytes, and receive the same messages, in two histories:
+
+1. The fleet loses power, and starts again. A gateway never returns.
+2. The fleet loses power, its volumes are snapshotted, and it starts again. A new gateway joins, the budget is lowered, and that gateway is paused. Every other process stops, and starts from the snapshots.
+
+Misses must resume in the first, and the same reads exceed the lower budget in the second. No part of the stored budget is safe, since the lowering may be to 1.
+So a sound rule must stop all misses after every power loss until an operator confirms the budget. Nothing below was built.
+
+| Rule, once the origin and all log replicas have restarted | Why not |
+| --- | --- |
+| Wait for an operator. | The only sound one. Each restart of a small fleet, or of a fleet in one data centre, would end in an outage of all misses, with caches that may be empty. |
+| Wait for the holders in the config file and the placement map. | It misses a gateway, and any node that joined after the snapshot. It still stops all misses if one listed machine does not return, which is usual after a power loss. |
+| Wait for a fixed time, or raise the budget slowly. | A pause can be longer. It moves the overrun, and delays every cold start. |
+| Detect the restore by the inode and change time of a file. | A volume snapshot keeps both. A copy that moves a fleet changes both, and would stop its misses. |
+| Confirm a lowering only once PostgreSQL has it. | The record follows within 50 ms if the database is up, and the second history restores the database too. |
+
+The second history rolls back the origin's disk and all of the log's, which the [assumptions](../../docs/concepts/guarantees.md#assumptions) exclude for every promise. A restore of less is refused or caught up, and the documented one asks for the budget.
+
+### An independent review
+
+A second model checked the argument, and agrees. It needs no PostgreSQL and no timing: the two histories give the restarted processes the same bytes and the same messages. Three more rules fail on it:
+
+| Rule | Why not |
+| --- | --- |
+| Holders enforce the lower budget themselves. | The paused holder sends no reads anyway. The restored processes send them. |
+| Wait for an operator only if the budget was ever lowered. | The snapshot precedes the first lowering. |
+| Only a clean shutdown's mark allows a start without an operator. | A snapshot of a stopped fleet has the mark, and a power loss lacks it. |
+
+Only a counter outside every restored volume could decide it, which is a new service that each cold start would depend on. The known issue is therefore now an assumption of promise 1, and its test an ordinary one.
+The review found one gap in the documented restore: `create-log` saved the budget last, so an interrupted run could leave a complete log and the backup's budget. It now saves the budget before it creates the log.

@@ -100,6 +100,35 @@ With verdicts, those four seeds were started together on six cores, which was fa
 had not handed over after 6.5 minutes. Alone, 1105 passed, which could have been taken for the answer. The fault was real: a recipient abandoned its requests at each 50 ms
 stall, while the donor kept them queued and spent its rate on them. `bulk-transfer.md` has the fix. At de8022a all four pass, two on each 8-core machine, with 60 MiB, the new minimum.
 
+## A schedule that stops the log
+
+Seed 90732 on PostgreSQL (`--origin-replicas 3 --gateways-per-region 1 --size small --duration 30s`) did not recover within a step's 3 minutes. log-0 is killed, log-2 stops with log-1 as its witness, log-1 is paused before the two have returned,
+and log-1 then loses its disk. The first diagnosis was that two restarts beside a lost disk stop the log until an operator acts, and the known issues said so. That was wrong. On real processes at 01360d64, until a `STRICT` read returned the last write:
+
+| log-1 returns with an empty disk after | Time |
+| --- | --- |
+| All three were killed | 1.0 s |
+| log-2 stopped with log-0 as its witness, which was then killed | 1.0 s |
+| log-2 stopped with log-1 as its witness | 330.6 s |
+
+The last is the [documented wait](../../docs/concepts/recovery.md#a-replica-restarts-while-another-is-down) for a lost witness, and ends by itself.
+
+| Option for the plan | Result |
+| --- | --- |
+| Draw no lost disk while two replicas restart | Rejected: the log tolerates that. |
+| Add 5.5 minutes to the timeout | Rejected: it would excuse other slow recoveries. |
+| Omit the lost disk after a stop that may have a witness | Rejected: most such stops have none, or are confirmed in time, and the plan would lose its strongest fault. |
+| Make that stop a SIGKILL | Chosen. Every lost disk stays. In 2,000 plans of a minute, 4,031 of 5,005 stops of log replicas stay. The four plans that CI runs are the same, step for step. |
+
+The rule counts any earlier fault of the third replica in the round, and any cut, because a plan cannot bound a reconnection's time on a loaded machine. It does not cover an old disk that holds the stop record of an earlier round,
+whose witness has since lost its disk, and that returns while both others restart. No seed has shown that.
+
+## A load that exceeded its budget
+
+Seed 90721, with the same flags, stayed at 96.4% fresh for 3 minutes after its last fault, with the origin at its budget. It draws a budget of 500 and no inline values, and PostgreSQL runs have 600 writes a second
+instead of 150, each of which can cost an origin read. No fleet could meet its 99.9%. Lowering that to 80%, or raising the budget throughout, would have weakened the run. The faults now meet the same load and budget as before, and only the
+final recovery check has a budget that is higher by the 450 added writes. The seed then passed in 42 s. No plan of CI changes.
+
 ## Not covered
 
 Power loss, corrupt and full disks, partitions inside a region, and two damaged log replicas at once. The race detector saw little of

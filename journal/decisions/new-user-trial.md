@@ -53,3 +53,17 @@ in a Lodestar process's arguments. Config and token files with CRLF or a BOM, an
 process with the shipped files, and all 38 dashboard queries returned data.
 
 The three CA commands did not know whether their files were distributed. Run in a row, they locked the operator out; they [now ask the fleet](transport-security.md).
+
+## From the README to a cached read
+
+A model that had read only the README cloned 01360d64, and ran the demo (48 s with a warm build cache) and the PostgreSQL tutorial as printed. Both worked. It then carried out the
+runbook's procedures for a renamed column, a lost origin disk and a wiped region, each of which the table of symptoms led to.
+
+| It was misled by | Change |
+| --- | --- |
+| Two `ERROR` lines about missing secrets at the end of a demo that had passed | The status page stops before the fleet's directory is removed. |
+| "Each command needs `--config` or `--dir`", which `postgres-setup` rejected | It takes `--dir`. |
+| `create-log --dir` beside restarted replicas, as that sentence and the procedure together prescribe: "log directory is not empty" | `--dir` means a stopped fleet there, so the procedure names `--config`. |
+| "Reads: none" beside `IMPAIRED`, on a fleet that served reads and had no traffic | The headline says "no traffic". |
+| "origin is not ready" for one broken family, whose alert's procedure was for a dead origin | That procedure refers to the one for a family. |
+| The tutorial did not say that `--apply` also changes a server setting | It does. |

@@ -87,3 +87,4 @@ quorum of the log, as hits were already. Behind an admission server of 774188c, 
 ## Not covered
 
 A successor that takes over a DNS name from a running origin follows its own address, and does not wait.
+[Origin replicas](origin-replicas.md#the-election) later replaced the address with the directory's lock.

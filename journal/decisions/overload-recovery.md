@@ -80,3 +80,24 @@ reason why one region stayed at 66% to 77% for 4 s. A weight now falls only whil
 The result follows the probe: a run passes when the probe reads low. **Recovery is therefore not shown.** Three runs of `log-pause` without its pause measured capacities of 131,000, 170,000 and 370,000 keys/s.
 The first two never dipped. The third did, to 82% in one second, so dips need no trigger. A verdict needs a machine of constant speed, or a control fleet on the same core at the same time.
 One run under the old quota of 0.1 core recovered in 0.4 s, at a capacity of 30,000.
+
+## `gateway-overload` at 84096c5a
+
+One run on an idle machine had taken 8.9 s to recover. Two runs with `--misses`, on eight cores of a shared one, show two separate effects. **Neither is fixed.**
+
+| Effect | Evidence |
+| --- | --- |
+| The Go client's throttle outlasts the spike by 2 to 3 s. It counts its own refusals, so it forgets ten times the load slowly. | In the second and third second, only the clients refused, and a region was 94.7% to 99.9% fresh. |
+| Single later seconds dip, which sets the scenario's result. | At "80% of the capacity", the six gateways use 0.92 to 1.00 of their one core. One run was 98.05% fresh before its spike. In the other, two dips began with a gateway's collection of about 150 ms; two more collections caused none, and one dip had none. The host also withheld CPU time. |
+
+00cb3cd5 ends a throttle when its server's status leaves `overloaded`. In two runs, the worst region's second second was 99.5% and 99.9% fresh, against 93.5% to 98.8% in four without it; a fifth, at under half the load, had 100%.
+In eleven further runs of the two builds the load generator was starved, as it was in six of `overload-5x`, so the effect on a lasting overload is known only from a model of one server and 16 throttled clients:
+
+| Load | Goodput without, with | Last refusal after its end, ms | Times that the status left `overloaded` in 20 s |
+| --- | --- | --- | --- |
+| Twice the capacity | 89.3%, 89.5% | 160, 210 | 12 |
+| Five times | 88.4%, 87.4% | 550, 390 | 8 |
+| Ten times | 87.8%, 84.3% | 730, 280 | 6 |
+
+Throttles alone make a server leave that state within an overload, and each reset then sends it the whole load. The change was removed, because it costs goodput and leaves the later dips.
+With half of the load from clients without a throttle, the model had no such reset from twice the capacity on.

@@ -25,6 +25,8 @@ None of the rejected options was built. The first two were tried on PostgreSQL a
 
 ## Which server is behind a sender
 
+The reading of WAL senders, and the rules of this section and the next, were later [replaced](postgres-standby-identity.md) by asking each standby.
+
 The primary shows only a slot or an `application_name`, and neither is an identity: the default is `walreceiver`, and a clone inherits `primary_slot_name`.
 
 - A name has a count, and that many of its senders must flush. A sender raises the count only by flushing WAL from after the newest one appeared.

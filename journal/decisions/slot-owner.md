@@ -12,17 +12,19 @@ and a new one then streams the slot from the end of the WAL, which the first fin
 | A large object | Chosen, and the only one built. Any role may create one, standbys have it, and it outlasts the slot. |
 
 - **The fleet's ID** is that of its log at the first claim, and is then stored with the origin. The log's current ID would not do: a database restored from before `create-log` would refuse its own fleet.
-  With a lost directory, `create-log` takes the ID from the record.
+  With a lost directory, `create-log --adopt-slot` takes the ID from the record.
 - **The object's OID** is a hash of the slot and the role. A scan of the role's objects, as `create-log` does, would run at each session.
 - **Without a record,** a fleet that has run before claims the slot, and a new one claims only a slot that does not exist. That protects a fleet of 774188c, and one whose record `vacuumlo` has removed.
 - **`--drop-slot` marks the record as released.** Deleting it was the first idea, but Patroni recreates a permanent slot, and a new fleet could then never start.
 - **Two first rules were wrong.** "Has run before" let a fleet with its own role, and so its own record, move to another fleet's slot; the origin now saves the slot's name with its ID.
   And a backup from 774188c, taken before a `create-log`, gave another ID than the upgraded fleet had recorded; `create-log` now takes the record's ID for it.
-- **A refusal is saved.** On real processes, a refused second fleet got the slot through `create-log`: its new log counted as a history beside an owner on 774188c, and its directory from 774188c took the record's ID.
-  The cost is that a fleet's own backup from 774188c needs `--drop-slot` if it was refused before its `create-log`. A directory that was never refused still cannot be told from such a backup.
+- **Inferring the owner in `create-log` failed.** On real processes, a refused second fleet got the slot through that command: its new log counted as a history, and its directory from 774188c took the record's ID.
+  Saving each refusal in the directory left the directories that were never refused, and locked a fleet's own backup out. An empty or old directory of the owner is the same bytes as a second fleet's, so no rule can decide.
+- **Adoption is explicit.** `create-log` applies the origin's own check before it writes anything, and `--adopt-slot` overrides it, except while the slot is streamed. The saved refusal and both inferences are deleted.
+  Requiring `--drop-slot` instead needed no flag, but the fleet would get a new ID, and each earlier backup of the database would then refuse it.
 
 **Measured,** on real processes: 0 refused and 0 stale of 150 reads, no gap, and 0 of 200 entries lost. A second fleet also exited beside an owner that ran 774188c.
 
 **Cost.** One query for each session, and up to two writes at the first. A developer who deletes a local fleet's directory must release the slot before the next `up`.
 
-**Limits.** A copy of the data directories is the same fleet. So is one for which `create-log` ran without an origin directory. A second fleet of 774188c ignores the record.
+**Limits.** A copy of the data directories is the same fleet. So is one that has adopted the slot. A second fleet of 774188c ignores the record, and while a stopped owner has none, two directories of that release look alike.

@@ -36,9 +36,40 @@ func TestCreateLogNeedsTheBudgetOfALostOrigin(t *testing.T) {
 	}
 	startLodestar(t, "create-log", "--dir", f.directory).expectExit("repeat with --budget N")
 	startLodestar(t, "create-log", "--dir", f.directory, "--budget=0").expectExit("budget is 0")
-	runLodestar(t, "create-log", "--dir", f.directory, "--budget=100")
+	runLodestar(t, "create-log", "--dir", f.directory, "--budget=100", "--adopt-slot")
 	startUp(t, f.directory, flags...)
 	f.expectResult(true, `^budget 100 `, "budget")
+}
+
+func TestInterruptedCreateLogHasSavedTheBudget(t *testing.T) {
+	acquireFleetSlot(t)
+	directory, output := t.TempDir(), t.TempDir()
+	up, _ := startUp(t, directory, "--regions=1", "--nodes-per-region=1", "--partitions=8", "--items=10")
+	up.stopWithSignal(syscall.SIGINT, "")
+	requireSuccess(t, os.Symlink(filepath.Join(output, "absent", "volume"), filepath.Join(output, "log-2")))
+	startLodestar(t, "create-log", "--dir", directory, "--output", output, "--budget=100").expectExit("create the log replica")
+	startLodestar(t, "create-log", "--dir", directory).expectExit("holds a budget of 100 ")
+}
+
+func TestCreateLogOfASecondFleetChangesNoDirectory(t *testing.T) {
+	acquireFleetSlot(t)
+	owner, second, flags := t.TempDir(), t.TempDir(), setUpPriceDatabase(t)
+	up, _ := startUp(t, owner, flags...)
+	startLodestar(t, append([]string{"up", "--dir", second, "--base-port=0"}, flags...)...).expectExit("belongs to another fleet")
+	empty := t.TempDir()
+	expectRefusal := func(flags ...string) {
+		for _, origin := range []string{empty, filepath.Join(second, "data", "origin")} {
+			arguments := []string{"create-log", "--dir", second, "--origin-dir", origin, "--output", empty, "--budget=100"}
+			startLodestar(t, append(arguments, flags...)...).expectExit("belongs to another fleet")
+		}
+		if entries, err := os.ReadDir(empty); err != nil || len(entries) > 0 {
+			t.Fatalf("create-log left %v (%v), expected no file", entries, err)
+		}
+	}
+	expectRefusal("--adopt-slot")
+	up.stopWithSignal(syscall.SIGINT, "")
+	expectRefusal()
+	startUp(t, owner, flags...)
 }
 
 func TestCreateLogAcceptsNewVolumes(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/localcluster"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 const deploymentTemplate = `regions = ["us", "eu", "ap"]
@@ -30,6 +32,7 @@ replicas = [
 [admission]
 servers = [{ region = "us", host = "127.0.0.1", http_port = %d, rpc_port = %d }]
 [cache]
+memory = "256MiB"
 initial_nodes = 1
 [families]
 reviews = { max_stale = "1h", weight = 2 }
@@ -44,7 +47,7 @@ type machine struct {
 	child               *child
 }
 
-// deployment is a secured fleet that was set up as docs/operate/deployment.md says.
+// deployment is a secured fleet from lodestar init, whose directories were moved to their machines.
 type deployment struct {
 	t         *testing.T
 	directory string
@@ -221,16 +224,22 @@ func TestEachFamilyHasItsOwnMaxStale(t *testing.T) {
 }
 
 func TestRolesRefuseToStartUnsafely(t *testing.T) {
+	testsize.SkipIfShort(t)
 	t.Parallel()
 	d := newDeployment(t)
-	origin, node := d.machines[0], d.listCacheNodes()[0]
+	node := d.listCacheNodes()[0]
 	expectRefusal := func(m *machine, expectedError string, flags ...string) {
 		t.Helper()
 		startLodestar(t, append(m.arguments[:len(m.arguments):len(m.arguments)], flags...)...).expectExit(expectedError)
 	}
 	startLodestar(t, "init", "--dir", d.directory).expectExit("already initialized")
 	startLodestar(t, "init", "--dir", node.directory).expectExit("already initialized")
-	expectRefusal(origin, "no origin database", "--data-dir", t.TempDir())
+	origin := *d.machines[0]
+	origin.child = startLodestar(t, slices.Concat(origin.arguments, []string{"--data-dir", t.TempDir()})...)
+	d.waitForStatus(&origin, "GET /readyz", "", http.StatusServiceUnavailable)
+	if _, reason := d.sendRequest(&origin, "GET /readyz", ""); !strings.Contains(reason, "no origin database") {
+		t.Errorf("an origin on an empty directory is not ready because of %q, expected its missing database", reason)
+	}
 	expectRefusal(d.machines[1], "expected one of log-0, log-1, log-2", "--name", "log-3")
 	expectRefusal(node, `--region is "mars"`, "--region", "mars")
 	expectRefusal(node, `--host is "0.0.0.0"`, "--host", "0.0.0.0")
@@ -246,7 +255,7 @@ func TestRolesRefuseToStartUnsafely(t *testing.T) {
 	copyFile(t, filepath.Join(d.fleet.GetSecrets().GetRolePath(pki.RoleLog), "role.pem"), filepath.Join(ownSecrets, "role.pem"))
 	expectRefusal(node, "valid for log.role")
 	requireSuccess(t, os.RemoveAll(ownSecrets))
-	expectRefusal(node, "on which lodestar init ran")
+	expectRefusal(node, "that has secrets/authority")
 }
 
 func TestVersionNamesTheBuild(t *testing.T) {

@@ -137,8 +137,9 @@ func checkRuleSelectors(t *testing.T, p prometheusServer) {
 		t.Fatal("rules.yml has no selector")
 	}
 	for _, selector := range selectors {
-		// TestPostgresQuickStart and TestGatewayJoinsASecuredFleetAndFollowsRotations check the others.
-		if !strings.HasPrefix(selector, "lodestar_postgres_") && !strings.HasPrefix(selector, "lodestar_gateway_") {
+		// TestPostgresQuickStart, TestAuditFindsOnlyInjectedValues and TestGatewayJoinsASecuredFleetAndFollowsRotations check the others.
+		if !strings.HasPrefix(selector, "lodestar_postgres_") && !strings.HasPrefix(selector, "lodestar_gateway_") && !strings.HasPrefix(selector, "lodestar_audit_") &&
+			selector != `up{job="lodestar-audit"}` {
 			p.waitForResult(selector)
 		}
 	}

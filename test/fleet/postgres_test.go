@@ -49,9 +49,9 @@ func loadPostgresScenario(t *testing.T, name string) *scenario.Scenario {
 		return loaded
 	}
 	const seed, gatewaysPerRegion, shardCount = 1, 0, 1
-	generated, err := scenario.GenerateChaos(seed, 10*time.Second, scenario.SizeSmall, gatewaysPerRegion, shardCount)
+	generated, err := scenario.GenerateChaos(seed, 10*time.Second, scenario.SizeSmall, gatewaysPerRegion, shardCount, 1)
 	requireSuccess(t, err)
-	generated.Load.WriteRate *= scenario.PostgresChaosWriteFactor
+	generated.AdaptChaosToPostgres()
 	generated.LoadScale = min(float64(runtime.GOMAXPROCS(0))/postgresChaosCoreCount, 1)
 	return generated
 }
@@ -186,7 +186,8 @@ func TestPostgresQuickStart(t *testing.T) {
 		}
 	}
 	executeSQL(t, server, "UPDATE products SET price = 15")
-	startLodestar(t, "create-log", "--dir", directory, "--budget=40000").expectExit("")
+	startLodestar(t, "create-log", "--dir", directory, "--budget=40000").expectExit("repeat with --adopt-slot")
+	startLodestar(t, "create-log", "--dir", directory, "--budget=40000", "--adopt-slot").expectExit("")
 	_, processes = startUp(t, directory, upFlags...)
 	if laterVersion := waitForPrice("15.00"); laterVersion <= version {
 		t.Errorf("version is %d after the loss of the origin's disk, expected above %d", laterVersion, version)

@@ -33,16 +33,16 @@ targets = ["count(fresh_at_any_latency) > 0", "origin_reads >= 1", "max_cpu > 0%
 
 // TestScaleScripts follows docs/develop/scale-test.md, with every process on one loopback address.
 func TestScaleScripts(t *testing.T) {
-	runScaleScripts(t, "origin r0 H\r\nlog r0 H\nadmission r0 H\n\ncache r0 H 2 # two nodes\ncache r1 H 2\nload r0 H\nload r1 H\n")
+	runScaleScripts(t, "origin r0 H\r\norigin r1 H\nlog r0 H\nadmission r0 H\n\ncache r0 H 2 # two nodes\ncache r1 H 2\nload r0 H\nload r1 H\nsidecar r0 H\nsidecar r1 H\n", "native=1,sidecar=1")
 }
 
 func TestScaleScriptsWithShards(t *testing.T) {
 	const shard = "origin/S r0 H\nlog/S r0 H\nadmission/S r0 H\ncache/S r0 H\ncache/S r1 H\n"
-	runScaleScripts(t, strings.ReplaceAll(shard, "S", "0")+strings.ReplaceAll(shard, "S", "1")+"load r0 H\nload r1 H\n")
+	runScaleScripts(t, strings.ReplaceAll(shard, "S", "0")+strings.ReplaceAll(shard, "S", "1")+"load r0 H\nload r1 H\n", "native=1")
 }
 
 // runScaleScripts replaces H in inventoryText by that address.
-func runScaleScripts(t *testing.T, inventoryText string) {
+func runScaleScripts(t *testing.T, inventoryText, clients string) {
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("curl is not installed")
 	}
@@ -79,11 +79,11 @@ func runScaleScripts(t *testing.T, inventoryText string) {
 	}
 
 	end := time.Now().Add(15 * time.Second)
-	runStep("run", "test", strconv.FormatInt(end.Unix()-7, 10))
+	runStep("run", "test", strconv.FormatInt(end.Unix()-7, 10), "1", clients)
 	if log, _ := os.ReadFile(filepath.Join(output, "cache-r1-0.log")); strings.Count(string(log), "is_ready=true") < 2 {
 		t.Errorf("expected cache-r1-0 to become ready twice:\n%s", log)
 	}
-	cpuPath := filepath.Join(output, host+".cpu")
+	cpuPath := filepath.Join(output, host+".samples.log")
 	waitUntil(t, "a CPU sample follows the run", func() bool {
 		info, err := os.Stat(cpuPath)
 		return err == nil && info.ModTime().After(end)

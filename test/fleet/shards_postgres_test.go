@@ -72,7 +72,7 @@ func TestShardsShareADatabase(t *testing.T) {
 		requireSuccess(t, os.RemoveAll(f.processes[name].DataDir))
 	}
 	executeSQL(t, server, "UPDATE products SET price = 'fourth'")
-	runLodestar(t, "create-log", "--budget=40000", "--dir", f.directory, "--shard=1")
+	runLodestar(t, "create-log", "--budget=40000", "--dir", f.directory, "--shard=1", "--adopt-slot")
 	up, f.processes = startUp(t, f.directory, flags...)
 	f.waitForState("price:{3}", "fourth")
 	version = f.expectLaterVersion(secondShardKey, "fourth", version)
@@ -80,7 +80,7 @@ func TestShardsShareADatabase(t *testing.T) {
 
 	// docs/operate/shards.md changes the shard count in this way.
 	f.editConfig(func(fleet *config.Fleet) { fleet.Shards = fleet.Shards[:1] })
-	runLodestar(t, "postgres-setup", "--config", filepath.Join(f.directory, config.FileName), "--apply", "--admin-url", server.GetURL())
+	runLodestar(t, "postgres-setup", "--dir", f.directory, "--apply", "--admin-url", server.GetURL())
 	runLodestar(t, "create-log", "--budget=40000", "--dir", f.directory, "--shard=0")
 	layoutPath := filepath.Join(f.directory, "data", "layout.json")
 	writeTextFile(t, layoutPath, strings.Replace(readTextFile(t, layoutPath), `"shards": 2`, `"shards": 1`, 1))

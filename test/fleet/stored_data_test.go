@@ -40,8 +40,9 @@ const (
 )
 
 var (
-	newSampleName = flag.String("write-sample", "", "name of a sample to add to "+sampleDirectory)
-	sampleBuild   = flag.String("sample-build", "", "executable that writes the sample; the default is a build of this package")
+	newSampleName      = flag.String("write-sample", "", "name of a sample to add to "+sampleDirectory)
+	sampleReplicaCount = flag.Int("sample-origin-replicas", 1, "origin replicas and regions of the sample")
+	sampleBuild        = flag.String("sample-build", "", "executable that writes the sample; the default is a build of this package")
 )
 
 // storedKey is the state of one key.
@@ -113,7 +114,11 @@ func checkResumedFleet(t *testing.T, directory string, keys map[string]storedKey
 	t.Helper()
 	// A sample has no config file with the node's earlier address, so the node waits for
 	// its name's lease. Without a family that has a max_stale, that takes seconds.
-	up, processes := startUp(t, directory, sampleRetention, "--stale-families=")
+	replicaCount := len(listSampleDirectories(t, directory, "origin*"))
+	up, processes := startUp(t, directory, sampleRetention, "--stale-families=", fmt.Sprint("--origin-replicas=", replicaCount))
+	if replicaCount > 1 {
+		runLodestar(t, "promote-origin", "origin", "--dir", directory)
+	}
 	for key, expected := range keys {
 		actual, source := exchangeKey(t, processes[sampleNode], http.MethodGet, key, "")
 		if expectStoredKey(t, key, actual, expected); source != expectedSource {
@@ -124,11 +129,27 @@ func checkResumedFleet(t *testing.T, directory string, keys map[string]storedKey
 	if written, _ := exchangeKey(t, processes[sampleNode], http.MethodPut, writtenKey, "new"); written.Version <= keys[writtenKey].Version {
 		t.Errorf("version of a new write = %d, expected above %d", written.Version, keys[writtenKey].Version)
 	}
-	audit, err := checker.FetchAudit(t.Context(), processes["origin"].HTTPAddr, time.Time{})
-	if requireSuccess(t, err); audit.Budget != sampleBudget {
-		t.Errorf("budget = %d, expected the stored %d", audit.Budget, sampleBudget)
-	}
+	// A sample with replicas may hold a pending lowering, which each newly active replica finishes.
+	waitUntil(t, fmt.Sprint("the stored budget of ", sampleBudget, " is in force"), func() bool {
+		audit, err := checker.FetchAudit(t.Context(), processes["origin"].HTTPAddr, time.Time{})
+		if requireSuccess(t, err); replicaCount == 1 && audit.Budget != sampleBudget {
+			t.Fatalf("budget = %d, expected the stored %d at once", audit.Budget, sampleBudget)
+		}
+		return audit.Budget == sampleBudget
+	})
 	up.stopWithSignal(syscall.SIGTERM, "")
+}
+
+func listSampleDirectories(t *testing.T, directory, pattern string) []string {
+	paths, err := filepath.Glob(filepath.Join(directory, "data", pattern))
+	requireSuccess(t, err)
+	return paths
+}
+
+func removeSampleNodes(t *testing.T, directory string) {
+	for _, path := range listSampleDirectories(t, directory, "cache-*") {
+		requireSuccess(t, os.RemoveAll(path))
+	}
 }
 
 func getSampleNodeDirectory(directory string) string {
@@ -155,7 +176,12 @@ func TestStoredFleetIsOneShard(t *testing.T) {
 
 func TestStoredOriginHasEveryValue(t *testing.T) {
 	runOnEachSample(t, func(t *testing.T, directory string, keys map[string]storedKey) {
-		requireSuccess(t, os.RemoveAll(getSampleNodeDirectory(directory)))
+		removeSampleNodes(t, directory)
+		// Of several replicas, only the last keeps its disk. The others copy its rows.
+		replicas := listSampleDirectories(t, directory, "origin*")
+		for _, path := range replicas[:len(replicas)-1] {
+			requireSuccess(t, errors.Join(os.RemoveAll(path), os.Mkdir(path, 0o700)))
+		}
 		checkResumedFleet(t, directory, keys, "origin")
 	})
 }
@@ -212,8 +238,13 @@ func TestWriteSample(t *testing.T) {
 		t.Skip("-write-sample is not set")
 	}
 	build, fleetDirectory, directory := cmp.Or(*sampleBuild, executable), t.TempDir(), t.TempDir()
-	up, processes := startUpOfBuild(t, build, fleetDirectory, sampleRetention, "--regions=1", "--nodes-per-region=1",
-		"--items="+strconv.Itoa(sampleItemCount), "--partitions="+strconv.Itoa(samplePartitionCount))
+	flags := []string{
+		sampleRetention, fmt.Sprint("--regions=", *sampleReplicaCount), "--nodes-per-region=1", fmt.Sprint("--items=", sampleItemCount), fmt.Sprint("--partitions=", samplePartitionCount),
+	}
+	if *sampleReplicaCount > 1 { // Earlier builds lack the flag.
+		flags = append(flags, fmt.Sprint("--origin-replicas=", *sampleReplicaCount))
+	}
+	up, processes := startUpOfBuild(t, build, fleetDirectory, flags...)
 	node, keys := processes[sampleNode], map[string]storedKey{}
 	for item := range sampleItemCount {
 		for _, family := range []string{"price", "stock", "catalog"} {

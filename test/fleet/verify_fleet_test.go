@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"example.com/lodestar/internal/verify/scoring"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // TestSeparateSetUpAndVerifyFleet follows docs/operate/deployment.md. It takes only the
@@ -81,6 +82,7 @@ func TestVerifyFleetAcceptsALoweredBudget(t *testing.T) {
 }
 
 func TestSetUpCommandsRejectBadInput(t *testing.T) {
+	testsize.SkipIfShort(t)
 	t.Parallel()
 	const verify = "verify-fleet --dir FLEET --nodes "
 	fleetDirectory := newDeployment(t).directory

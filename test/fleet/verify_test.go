@@ -102,6 +102,7 @@ func TestDemoCleansUpWhenInterrupted(t *testing.T) {
 }
 
 func TestVerifyRejectsBadInput(t *testing.T) {
+	testsize.SkipIfShort(t)
 	t.Parallel()
 	startLodestar(t, "verify").expectExit("--scenario")
 	startLodestar(t, "verify", "--scenario", "no-such-scenario").expectExit("is not built in")

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"example.com/lodestar/internal/status"
 )
@@ -23,34 +24,36 @@ func TestDrainFailsIfTheNodeStopsBeforeItsHandover(t *testing.T) {
 		"crash":    {[]round{{true, 8}, {false, 5}, {false, 1}, {false, 0}}, "before it had handed over 5 of its 8 partitions"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			// A round starts with the node's status. Before the drain's request, the number is 0.
-			var roundNumber atomic.Int32
-			var isDraining atomic.Bool
-			placement := status.Placement{Epoch: 1, Nodes: []status.Member{newNodeStatus("leaving").Member, newNodeStatus("other").Member}}
-			placement.Nodes[0].HTTPAddr = startMockProcess(t, func() status.Process {
-				process := newNodeStatus("leaving")
-				if isDraining.Load() {
-					if process.State = status.StateDraining; !test.rounds[roundNumber.Add(1)-1].isRunning {
-						return status.Process{}
+			synctest.Test(t, func(t *testing.T) {
+				// A round starts with the node's status. Before the drain's request, the number is 0.
+				var roundNumber atomic.Int32
+				var isDraining atomic.Bool
+				placement := status.Placement{Epoch: 1, Nodes: []status.Member{newNodeStatus("leaving").Member, newNodeStatus("other").Member}}
+				placement.Nodes[0].HTTPAddr = startMockProcess(t, func() status.Process {
+					process := newNodeStatus("leaving")
+					if isDraining.Load() {
+						if process.State = status.StateDraining; !test.rounds[roundNumber.Add(1)-1].isRunning {
+							return status.Process{}
+						}
 					}
-				}
-				return process
-			}, func(writer http.ResponseWriter, _ *http.Request) {
-				isDraining.Store(true)
-				status.WriteJSON(writer, struct{}{})
-			})
-			placement.Nodes[1].HTTPAddr = startMockProcess(t, func() status.Process { return newNodeStatus("other") }, http.NotFound)
-			operator := startMockLeader(t, func() *status.Placement {
-				current := placement
-				current.OwnedPartitions = map[string]int{"leaving": test.rounds[max(roundNumber.Load()-1, 0)].ownedCount}
-				return &current
-			}, http.NotFound)
-			operator.Client.Seeds = append(operator.Client.Seeds, status.Member{Name: "origin", Role: "origin"})
+					return process
+				}, func(writer http.ResponseWriter, _ *http.Request) {
+					isDraining.Store(true)
+					status.WriteJSON(writer, struct{}{})
+				})
+				placement.Nodes[1].HTTPAddr = startMockProcess(t, func() status.Process { return newNodeStatus("other") }, http.NotFound)
+				operator := startMockLeader(t, func() *status.Placement {
+					current := placement
+					current.OwnedPartitions = map[string]int{"leaving": test.rounds[max(roundNumber.Load()-1, 0)].ownedCount}
+					return &current
+				}, http.NotFound)
+				operator.Client.Seeds = append(operator.Client.Seeds, status.Member{Name: "origin", Role: "origin"})
 
-			_, err := operator.DrainNode(t.Context(), "leaving")
-			if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
-				t.Fatalf("DrainNode returned %v, expected the error %q", err, test.expectedError)
-			}
+				_, err := operator.DrainNode(t.Context(), "leaving")
+				if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
+					t.Fatalf("DrainNode returned %v, expected the error %q", err, test.expectedError)
+				}
+			})
 		})
 	}
 }

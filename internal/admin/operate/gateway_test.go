@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/status"
@@ -27,24 +28,28 @@ func startFleetWithStoppedGateway(t *testing.T, isListed func() bool, handle htt
 }
 
 func TestWaitFailsIfAGatewayExpiresInsteadOfReturning(t *testing.T) {
-	var pollCount atomic.Int32
-	operator := startFleetWithStoppedGateway(t, func() bool { return pollCount.Add(1) < 3 }, http.NotFound)
-	if _, err := operator.WaitUntilReady(t.Context()); err == nil || !strings.Contains(err.Error(), "stopped has not returned") {
-		t.Fatalf("WaitUntilReady returned %v, expected an error that names the gateway", err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		var pollCount atomic.Int32
+		operator := startFleetWithStoppedGateway(t, func() bool { return pollCount.Add(1) < 3 }, http.NotFound)
+		if _, err := operator.WaitUntilReady(t.Context()); err == nil || !strings.Contains(err.Error(), "stopped has not returned") {
+			t.Fatalf("WaitUntilReady returned %v, expected an error that names the gateway", err)
+		}
+	})
 }
 
 func TestRemovedGatewayIsNotAwaited(t *testing.T) {
-	var isRemoved atomic.Bool
-	operator := startFleetWithStoppedGateway(t, func() bool { return !isRemoved.Load() }, func(writer http.ResponseWriter, request *http.Request) {
-		var removal status.Removal
-		isRemoved.Store(json.NewDecoder(request.Body).Decode(&removal) == nil && slices.Contains(removal.GatewayNames, "stopped"))
-		status.WriteJSON(writer, struct{}{})
+	synctest.Test(t, func(t *testing.T) {
+		var isRemoved atomic.Bool
+		operator := startFleetWithStoppedGateway(t, func() bool { return !isRemoved.Load() }, func(writer http.ResponseWriter, request *http.Request) {
+			var removal status.Removal
+			isRemoved.Store(json.NewDecoder(request.Body).Decode(&removal) == nil && slices.Contains(removal.GatewayNames, "stopped"))
+			status.WriteJSON(writer, struct{}{})
+		})
+		if err := operator.RemoveNode(t.Context(), "stopped"); err != nil || !isRemoved.Load() {
+			t.Fatalf("RemoveNode returned %v, expected a removal at the log replica", err)
+		}
+		if _, err := operator.WaitUntilReady(t.Context()); err != nil {
+			t.Fatal(err)
+		}
 	})
-	if err := operator.RemoveNode(t.Context(), "stopped"); err != nil || !isRemoved.Load() {
-		t.Fatalf("RemoveNode returned %v, expected a removal at the log replica", err)
-	}
-	if _, err := operator.WaitUntilReady(t.Context()); err != nil {
-		t.Fatal(err)
-	}
 }

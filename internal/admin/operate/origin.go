@@ -9,6 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/status"
 )
 
@@ -28,7 +29,7 @@ func (o *Operator) fetchOrigin(ctx context.Context, member status.Member) (*stat
 // FetchOrigins returns the status of each shard's origin.
 func (o *Operator) FetchOrigins(ctx context.Context) (status.Origins, error) {
 	origins := make(status.Origins, o.countShards())
-	return origins, o.runAtOrigins(func(member status.Member) (err error) {
+	return origins, o.runAtOrigins(ctx, func(member status.Member) (err error) {
 		origins[member.Shard], err = o.fetchOrigin(ctx, member)
 		return err
 	})
@@ -39,7 +40,7 @@ func (o *Operator) FetchOrigins(ctx context.Context) (status.Origins, error) {
 // change stops, the parts sum to at most the higher of the two budgets (I6).
 func (o *Operator) SetBudget(ctx context.Context, budget int) (status.Origins, error) {
 	origins := make(status.Origins, o.countShards())
-	err := o.runAtOrigins(func(member status.Member) (err error) {
+	err := o.runAtOrigins(ctx, func(member status.Member) (err error) {
 		if err := o.saveBudget(ctx, member, budget); err != nil {
 			return err
 		}
@@ -70,9 +71,14 @@ func (o *Operator) saveBudget(ctx context.Context, member status.Member, budget 
 func (o *Operator) waitForBudget(ctx context.Context, member status.Member, part int) (origin *status.Origin, err error) {
 	err = o.waitWithText(ctx, func() (string, error) {
 		var fetchError error
+		if active, err := o.findActiveOrigin(ctx, member.Shard); err == nil {
+			member = active
+		}
 		switch origin, fetchError = o.fetchOrigin(ctx, member); {
 		case fetchError != nil:
 			return "the budget is saved, but " + fetchError.Error(), nil //nolint:nilerr // the origin may return
+		case origin.IsStandby:
+			return "the budget is saved, but no origin replica is active", nil
 		case origin.TargetBudget != part:
 			return "", fmt.Errorf("another change has set the budget to %d at %s", origin.TargetBudget, member.Name)
 		case origin.Budget == part && origin.IsBudgetAwaitingLog:
@@ -89,10 +95,22 @@ func (o *Operator) waitForBudget(ctx context.Context, member status.Member, part
 	return origin, nil
 }
 
-// FollowExport runs export, which waits for the running origin member, and reports its progress.
-func (o *Operator) FollowExport(ctx context.Context, member status.Member, export func() error) error {
+// ExportOrigin makes the active origin of options.Shard write an export on its own machine, and returns its name.
+func (o *Operator) ExportOrigin(ctx context.Context, options host.ExportOptions) (originName string, _ error) {
+	err := o.runAtOrigin(ctx, options.Shard.GetIndex(), func(active status.Member) error {
+		if originName != "" {
+			o.Progress.ReportNotice(originName + " has become a standby and has removed its files, so the export starts again.")
+		}
+		originName = active.Name
+		return o.followExport(ctx, active, options)
+	})
+	return originName, err
+}
+
+// followExport requests an export from member, and reports its progress.
+func (o *Operator) followExport(ctx context.Context, member status.Member, options host.ExportOptions) error {
 	done := make(chan error, 1)
-	go func() { done <- export() }()
+	go func() { done <- host.RequestExport(ctx, o.Client.HTTP, member.HTTPAddr, options) }()
 	for {
 		select {
 		case err := <-done:

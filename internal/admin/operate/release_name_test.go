@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
-	"time"
+	"testing/synctest"
 
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/status"
@@ -27,33 +27,35 @@ func TestReleaseNameAsksEveryNode(t *testing.T) {
 		"reused address":            {isFormer: true, isReachable: true, isAddressReused: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			ctx, cancel := context.WithCancel(t.Context())
-			defer cancel()
-			var requestCount atomic.Int32
-			process := newNodeStatus("other")
-			node := process.Member
-			node.HTTPAddr = startMockProcess(t, func() status.Process { return process }, func(writer http.ResponseWriter, request *http.Request) {
-				if requestCount.Add(1) > 1 {
-					cancel()
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				var requestCount atomic.Int32
+				process := newNodeStatus("other")
+				node := process.Member
+				node.HTTPAddr = startMockProcess(t, func() status.Process { return process }, func(writer http.ResponseWriter, request *http.Request) {
+					if requestCount.Add(1) > 1 {
+						cancel()
+					}
+					if test.isNodeFailing {
+						http.NotFound(writer, request)
+					} else {
+						status.WriteJSON(writer, status.HolderProbe{IsReachable: test.isReachable})
+					}
+				})
+				placement := &status.Placement{
+					Nodes: []status.Member{node}, Lost: []status.Member{{Name: "moved", Role: pki.RoleCache, HTTPAddr: node.HTTPAddr}},
+					Holders: []status.NameHolder{{Name: node.Name, IsAlive: !test.isNodeDead}, {Name: "moved", RPCAddr: holderAddress, IsFormer: test.isFormer}},
 				}
-				if test.isNodeFailing {
-					http.NotFound(writer, request)
-				} else {
-					status.WriteJSON(writer, status.HolderProbe{IsReachable: test.isReachable})
+				if test.isAddressReused {
+					placement.Holders[0].RPCAddr = holderAddress
+				}
+				operator := startMockLeader(t, func() *status.Placement { return placement }, http.NotFound)
+				operator.Client.Seeds = append(operator.Client.Seeds, status.Member{Role: pki.RoleOrigin})
+				if err := operator.CheckNameReleased(ctx, "moved"); !errors.Is(err, test.expected) {
+					t.Errorf("error = %v, expected %v", err, test.expected)
 				}
 			})
-			placement := &status.Placement{
-				Nodes: []status.Member{node}, Lost: []status.Member{{Name: "moved", Role: pki.RoleCache, HTTPAddr: node.HTTPAddr}},
-				Holders: []status.NameHolder{{Name: node.Name, IsAlive: !test.isNodeDead}, {Name: "moved", RPCAddr: holderAddress, IsFormer: test.isFormer}},
-			}
-			if test.isAddressReused {
-				placement.Holders[0].RPCAddr = holderAddress
-			}
-			operator := startMockLeader(t, func() *status.Placement { return placement }, http.NotFound)
-			operator.Client.Seeds, operator.Client.Timeout = append(operator.Client.Seeds, status.Member{Role: pki.RoleOrigin}), time.Minute
-			if err := operator.CheckNameReleased(ctx, "moved"); !errors.Is(err, test.expected) {
-				t.Errorf("error = %v, expected %v", err, test.expected)
-			}
 		})
 	}
 }

@@ -25,13 +25,13 @@ type Mappings struct {
 	Families   []string `json:"families"`
 }
 
-// ReloadMappings makes each origin adopt the mappings of its config file, and waits until all are ready. It returns them by the origin's name.
+// ReloadMappings makes each origin replica adopt the mappings of its config file, and waits until all are ready. It returns them by the origin's name.
 func (o *Operator) ReloadMappings(ctx context.Context) (map[string]*Mappings, error) {
 	replies := map[string]*Mappings{}
 	for _, origin := range o.listSeeds(pki.RoleOrigin) {
 		replies[origin.Name] = new(Mappings)
 	}
-	return replies, o.runAtOrigins(func(origin status.Member) error { return o.reloadOrigin(ctx, origin, replies[origin.Name]) })
+	return replies, runConcurrently(o.listSeeds(pki.RoleOrigin), func(origin status.Member) error { return o.reloadOrigin(ctx, origin, replies[origin.Name]) })
 }
 
 func (o *Operator) reloadOrigin(ctx context.Context, origin status.Member, reply *Mappings) error {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/lodestar/internal/admin/progress"
@@ -29,29 +30,31 @@ func TestReplacementWaitsForReadinessOnlyUnderLeader(t *testing.T) {
 }
 
 func TestReplacementRepeatsAnnouncementToRestartedReplica(t *testing.T) {
-	addresses := []string{"host-0:1", "host-1:1", "host-2:1"}
-	operator := &Operator{Progress: progress.NewReporter(io.Discard), Client: &status.Client{HTTP: http.DefaultClient}, RPCAddresses: map[string]string{}}
-	announcementCounts := make([]atomic.Int32, len(addresses))
-	for index, address := range addresses {
-		name := fmt.Sprintf("log-%d", index)
-		httpAddress := startMockProcess(t, func() status.Process {
-			process := status.NewProcess(pki.RoleLog, nil, false)
-			process.Name, process.Log = name, &status.Log{IsVoter: true}
-			// log-0 loses the first announcement in a restart.
-			if index == 2 && announcementCounts[0].Load() < 2 {
-				process.State = status.StateNotReady
-			}
-			return process
-		}, func(writer http.ResponseWriter, _ *http.Request) {
-			announcementCounts[index].Add(1)
-			status.WriteJSON(writer, addresses)
-		})
-		operator.RPCAddresses[name] = address
-		operator.Client.Seeds = append(operator.Client.Seeds, status.Member{Name: name, Role: pki.RoleLog, HTTPAddr: httpAddress})
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	if _, err := operator.ReplaceLogReplica(ctx, "log-2"); err != nil {
-		t.Fatal(err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		addresses := []string{"host-0:1", "host-1:1", "host-2:1"}
+		operator := &Operator{Progress: progress.NewReporter(io.Discard), Client: &status.Client{HTTP: mockClient}, RPCAddresses: map[string]string{}}
+		announcementCounts := make([]atomic.Int32, len(addresses))
+		for index, address := range addresses {
+			name := fmt.Sprintf("log-%d", index)
+			httpAddress := startMockProcess(t, func() status.Process {
+				process := status.NewProcess(pki.RoleLog, nil, false)
+				process.Name, process.Log = name, &status.Log{IsVoter: true}
+				// log-0 loses the first announcement in a restart.
+				if index == 2 && announcementCounts[0].Load() < 2 {
+					process.State = status.StateNotReady
+				}
+				return process
+			}, func(writer http.ResponseWriter, _ *http.Request) {
+				announcementCounts[index].Add(1)
+				status.WriteJSON(writer, addresses)
+			})
+			operator.RPCAddresses[name] = address
+			operator.Client.Seeds = append(operator.Client.Seeds, status.Member{Name: name, Role: pki.RoleLog, HTTPAddr: httpAddress})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		if _, err := operator.ReplaceLogReplica(ctx, "log-2"); err != nil {
+			t.Fatal(err)
+		}
+	})
 }

@@ -12,7 +12,14 @@ import (
 )
 
 func (o *Operator) countShards() keyspace.ShardCount {
-	return keyspace.ShardCount(len(o.listSeeds(pki.RoleOrigin)))
+	return keyspace.ShardCount(len(o.listShardIndexes()))
+}
+
+func (o *Operator) listShardIndexes() (indexes []int) {
+	for _, origin := range o.listSeeds(pki.RoleOrigin) {
+		indexes = append(indexes, origin.Shard)
+	}
+	return slices.Compact(indexes)
 }
 
 // listReplicas returns the log replicas of one shard.
@@ -24,9 +31,9 @@ func (o *Operator) findLeader(ctx context.Context, shardIndex int) (status.Proce
 	return o.findFirst(ctx, o.listReplicas(shardIndex), false, func(process *status.Process) bool { return process.Log != nil && process.Log.IsLeader })
 }
 
-// runAtOrigins calls run for all origins at once, so that one that is down holds no other back.
-func (o *Operator) runAtOrigins(run func(origin status.Member) error) error {
-	return runConcurrently(o.listSeeds(pki.RoleOrigin), run)
+// runAtOrigins calls run for the active origins of all shards at once, so that one that is down holds no other back.
+func (o *Operator) runAtOrigins(ctx context.Context, run func(origin status.Member) error) error {
+	return runConcurrently(o.listShardIndexes(), func(shardIndex int) error { return o.runAtOrigin(ctx, shardIndex, run) })
 }
 
 // fetchPlacement returns a shard's map from a ready process, or else from any that has one.
@@ -52,8 +59,8 @@ func (o *Operator) fetchPlacement(ctx context.Context, shardIndex int) (*status.
 // fetchPlacements returns the maps that it can get, and an error for each other shard.
 func (o *Operator) fetchPlacements(ctx context.Context) ([]*status.Placement, error) {
 	placements := make([]*status.Placement, o.countShards())
-	err := o.runAtOrigins(func(origin status.Member) (err error) {
-		placements[origin.Shard], err = o.fetchPlacement(ctx, origin.Shard)
+	err := runConcurrently(o.listShardIndexes(), func(shardIndex int) (err error) {
+		placements[shardIndex], err = o.fetchPlacement(ctx, shardIndex)
 		return err
 	})
 	return slices.DeleteFunc(placements, func(placement *status.Placement) bool { return placement == nil }), err

@@ -19,12 +19,13 @@ func (o *Operator) CallStandbys(ctx context.Context, shardIndex *int, path strin
 	if shardIndex != nil && (*shardIndex < 0 || *shardIndex >= int(o.countShards())) {
 		return nil, fmt.Errorf("--shard is %d, expected 0 to %d", *shardIndex, o.countShards()-1)
 	}
+	shardIndexes := o.listShardIndexes()
+	if shardIndex != nil {
+		shardIndexes = []int{*shardIndex}
+	}
 	var mutex sync.Mutex
 	replies := map[string][]status.Standby{}
-	return replies, o.runAtOrigins(func(origin status.Member) error {
-		if shardIndex != nil && origin.Shard != *shardIndex {
-			return nil
-		}
+	callOrigin := func(origin status.Member) error {
 		var standbys []status.Standby
 		err := o.Client.CallMember(ctx, method, origin, path, body, &standbys)
 		if refusal, isRefusal := errors.AsType[*status.ReplyError](err); isRefusal && refusal.StatusCode == http.StatusNotFound {
@@ -37,5 +38,6 @@ func (o *Operator) CallStandbys(ctx context.Context, shardIndex *int, path strin
 		defer mutex.Unlock()
 		replies[origin.Name] = standbys
 		return nil
-	})
+	}
+	return replies, runConcurrently(shardIndexes, func(index int) error { return o.runAtOrigin(ctx, index, callOrigin) })
 }

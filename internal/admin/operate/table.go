@@ -141,9 +141,11 @@ func describeServer(process *status.Process) string {
 	var details []string
 	switch {
 	case process.Origin != nil:
-		details = append(details, describeBudget(process.Origin))
+		details = append(details, describeOrigin(process.Origin))
 	case process.Gateway != nil:
 		details = append(details, "RESP at "+process.Gateway.RESPAddr)
+	case process.Admission != nil && process.Admission.IsStandby:
+		details = append(details, "standby")
 	case process.Admission != nil:
 		details = append(details, fmt.Sprintf("%s permits, %s keys queued", formatCount(process.Admission.Permits), formatCount(process.Admission.QueuedKeys)))
 	case process.Log != nil:
@@ -162,6 +164,17 @@ func describeServer(process *status.Process) string {
 		details = append(details, process.Reason)
 	}
 	return strings.Join(details, "; ")
+}
+
+func describeOrigin(origin *status.Origin) string {
+	switch role := origin.FormatRole(); {
+	case origin.IsStandby:
+		return fmt.Sprintf("%s, %s records behind", role, formatCount(origin.LagRecords))
+	case role != "":
+		return fmt.Sprintf("%s in epoch %d, %s", role, origin.Epoch, describeBudget(origin))
+	default:
+		return describeBudget(origin)
+	}
 }
 
 // WriteBudgets writes the fleet's budget, if every origin has answered, and then each shard's.

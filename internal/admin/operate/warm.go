@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/keyspace"
-	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/status"
 )
 
@@ -119,13 +117,13 @@ func (o *Operator) startScans(ctx context.Context, scans []*shardScan, timeout t
 }
 
 func (o *Operator) planScans(options WarmOptions) (scans []*shardScan, _ error) {
-	origins := o.listSeeds(pki.RoleOrigin)
-	if options.RowsPerSecond > 0 && options.RowsPerSecond < len(origins) {
-		return nil, fmt.Errorf("rows per second is %d, expected at least one for each of the %d shards", options.RowsPerSecond, len(origins))
+	shardCount := o.countShards()
+	if options.RowsPerSecond > 0 && options.RowsPerSecond < int(shardCount) {
+		return nil, fmt.Errorf("rows per second is %d, expected at least one for each of the %d shards", options.RowsPerSecond, shardCount)
 	}
-	for _, origin := range origins {
-		rowsPerSecond := keyspace.ShardCount(len(origins)).GetShard(origin.Shard).GetPart(options.RowsPerSecond)
-		scans = append(scans, o.newShardScan(origin, status.WarmRequest{Family: options.Family, RowsPerSecond: rowsPerSecond}))
+	for _, shardIndex := range o.listShardIndexes() {
+		rowsPerSecond := shardCount.GetShard(shardIndex).GetPart(options.RowsPerSecond)
+		scans = append(scans, o.newShardScan(o.listOrigins(shardIndex)[0], status.WarmRequest{Family: options.Family, RowsPerSecond: rowsPerSecond}))
 	}
 	return scans, nil
 }

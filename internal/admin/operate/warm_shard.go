@@ -16,6 +16,7 @@ import (
 // shardScan drives the scan of one origin.
 type shardScan struct {
 	Operator
+	// origin is the replica that was last found to be active.
 	origin    status.Member
 	request   status.WarmRequest
 	isResumed bool
@@ -82,10 +83,17 @@ func (s *shardScan) renewScan(ctx context.Context) error {
 
 // renewAtOrigin sets originErr, and returns it only if repeating the call cannot help.
 func (s *shardScan) renewAtOrigin(ctx context.Context) error {
+	if s.originErr != nil || s.progress.ScanID == 0 {
+		active, err := s.findActiveOrigin(ctx, s.origin.Shard)
+		if s.originErr = err; err != nil {
+			return nil //nolint:nilerr // a replica may take over
+		}
+		s.origin = active
+	}
 	var progress status.OriginScan
 	if err := s.callProcess(ctx, s.origin, http.MethodPost, s.request, &progress); err != nil {
 		s.originErr = fmt.Errorf("%s: %w", s.origin.Name, err)
-		if reply, isReply := errors.AsType[*status.ReplyError](err); isReply && reply.StatusCode < http.StatusInternalServerError {
+		if reply, isReply := errors.AsType[*status.ReplyError](err); isReply && reply.StatusCode < http.StatusInternalServerError && !isStandbyRefusal(err) {
 			return s.originErr
 		}
 		return nil

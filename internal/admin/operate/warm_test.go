@@ -6,33 +6,34 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/status"
-	"example.com/lodestar/internal/verify/testsize"
 )
 
 func TestWarmTimesOutWhileScanKeepsRestarting(t *testing.T) {
-	testsize.SkipIfShort(t)
-	node := newNodeStatus("node")
-	member := node.Member
-	member.HTTPAddr = startMockProcess(t, func() status.Process { return node }, func(writer http.ResponseWriter, _ *http.Request) {
-		status.WriteJSON(writer, status.NodeScan{State: status.NodeScanReceiving})
-	})
-	operator := startMockLeader(t, func() *status.Placement { return &status.Placement{Epoch: 1, Nodes: []status.Member{member}} }, http.NotFound)
-	var roundCount atomic.Uint64
-	address := startMockProcess(t, func() status.Process { return status.NewProcess(pki.RoleOrigin, nil, false) }, func(writer http.ResponseWriter, _ *http.Request) {
-		round := roundCount.Add(1)
-		status.WriteJSON(writer, status.OriginScan{ScanID: 1, RowCount: round % 2 * 100, RestartCount: int(round / 2)})
-	})
-	operator.Client.Seeds = append(operator.Client.Seeds, status.Member{Name: "origin", Role: pki.RoleOrigin, HTTPAddr: address})
+	synctest.Test(t, func(t *testing.T) {
+		node := newNodeStatus("node")
+		member := node.Member
+		member.HTTPAddr = startMockProcess(t, func() status.Process { return node }, func(writer http.ResponseWriter, _ *http.Request) {
+			status.WriteJSON(writer, status.NodeScan{State: status.NodeScanReceiving})
+		})
+		operator := startMockLeader(t, func() *status.Placement { return &status.Placement{Epoch: 1, Nodes: []status.Member{member}} }, http.NotFound)
+		var roundCount atomic.Uint64
+		address := startMockProcess(t, func() status.Process { return status.NewProcess(pki.RoleOrigin, nil, false) }, func(writer http.ResponseWriter, _ *http.Request) {
+			round := roundCount.Add(1)
+			status.WriteJSON(writer, status.OriginScan{ScanID: 1, RowCount: round % 2 * 100, RestartCount: int(round / 2)})
+		})
+		operator.Client.Seeds = append(operator.Client.Seeds, status.Member{Name: "origin", Role: pki.RoleOrigin, HTTPAddr: address})
 
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	if _, err := operator.WarmFleet(ctx, WarmOptions{Timeout: time.Second}); err == nil || !strings.Contains(err.Error(), "no progress for 1s") {
-		t.Fatalf("WarmFleet returned %v, expected a timeout without progress", err)
-	}
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		if _, err := operator.WarmFleet(ctx, WarmOptions{Timeout: time.Second}); err == nil || !strings.Contains(err.Error(), "no progress for 1s") {
+			t.Fatalf("WarmFleet returned %v, expected a timeout without progress", err)
+		}
+	})
 }
 
 func TestRepeatedPassIsProgressUnlessItIsLost(t *testing.T) {
@@ -58,12 +59,14 @@ func TestRepeatedPassIsProgressUnlessItIsLost(t *testing.T) {
 }
 
 func TestWarmWaitsForAShardWithoutNodes(t *testing.T) {
-	operator := startMockLeader(t, func() *status.Placement { return &status.Placement{Epoch: 1} }, http.NotFound)
-	address := startMockProcess(t, func() status.Process { return status.NewProcess(pki.RoleOrigin, nil, false) }, func(writer http.ResponseWriter, _ *http.Request) {
-		status.WriteJSON(writer, status.OriginScan{ScanID: 1})
+	synctest.Test(t, func(t *testing.T) {
+		operator := startMockLeader(t, func() *status.Placement { return &status.Placement{Epoch: 1} }, http.NotFound)
+		address := startMockProcess(t, func() status.Process { return status.NewProcess(pki.RoleOrigin, nil, false) }, func(writer http.ResponseWriter, _ *http.Request) {
+			status.WriteJSON(writer, status.OriginScan{ScanID: 1})
+		})
+		operator.Client.Seeds = append(operator.Client.Seeds, status.Member{Name: "origin", Role: pki.RoleOrigin, HTTPAddr: address})
+		if _, err := operator.WarmFleet(t.Context(), WarmOptions{Timeout: time.Millisecond}); err == nil || !strings.Contains(err.Error(), "no cache node") {
+			t.Fatalf("WarmFleet returned %v, expected a timeout that names the lack of cache nodes", err)
+		}
 	})
-	operator.Client.Seeds = append(operator.Client.Seeds, status.Member{Name: "origin", Role: pki.RoleOrigin, HTTPAddr: address})
-	if _, err := operator.WarmFleet(t.Context(), WarmOptions{Timeout: time.Millisecond}); err == nil || !strings.Contains(err.Error(), "no cache node") {
-		t.Fatalf("WarmFleet returned %v, expected a timeout that names the lack of cache nodes", err)
-	}
 }

@@ -24,8 +24,8 @@ func LoadBudget(fleet *config.Fleet, directory string) (part int, _ error) {
 	return part, nil
 }
 
-// SaveBudget makes the stopped origin in directory start with its part of fleetBudget.
-func SaveBudget(fleet *config.Fleet, directory string, fleetBudget int) error {
+// saveBudget makes the stopped origin in directory start with its part of fleetBudget.
+func saveBudget(fleet *config.Fleet, directory string, fleetBudget int) error {
 	return rowstore.AccessSettings(vfs.Default, directory, fleet.GetShard(), func(store origin.SettingsStore) error {
 		return origin.SetStoredBudget(store, fleet.GetShard(), fleet.GetWhole().Origin.Budget, fleetBudget, time.Now())
 	})

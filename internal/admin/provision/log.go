@@ -24,19 +24,34 @@ import (
 
 // CreateLog replaces the lost log of one shard. It binds the stopped origin to a new log that starts after
 // its last commit (I8), writes a data directory for each replica under dataRoot, and returns
-// that offset. The origin is unchanged unless each of those is empty or absent.
-func CreateLog(ctx context.Context, fleet *config.Fleet, originDirectory, dataRoot string) (keyspace.Offset, error) {
+// that offset. The origin is unchanged unless each of those is empty or absent. isAdopting is that of cdc.Provisioner.
+func CreateLog(ctx context.Context, fleet *config.Fleet, originDirectory, dataRoot string, fleetBudget int, isAdopting bool) (keyspace.Offset, error) {
 	for _, replica := range fleet.ListServers(pki.RoleLog) {
 		if err := checkEmpty(filepath.Join(dataRoot, replica.Name)); err != nil {
 			return keyspace.Offset{}, err
 		}
 	}
-	if provisioner := connector.FindProvisioner(&fleet.Origin); provisioner != nil {
-		if err := renumberOrigin(ctx, provisioner, fleet.GetShard(), originDirectory); err != nil {
-			return keyspace.Offset{}, err
-		}
+	if err := prepareReplacement(ctx, fleet, originDirectory, fleetBudget, isAdopting); err != nil {
+		return keyspace.Offset{}, err
+	}
+	if err := removePlan(originDirectory); err != nil { // that of an interrupted command over the network
+		return keyspace.Offset{}, err
 	}
 	return bindNewLog(fleet, drawLogID(fleet).AsReplacement(), originDirectory, dataRoot)
+}
+
+// prepareReplacement makes the stopped origin in originDirectory ready for a log that replaces a lost one.
+func prepareReplacement(ctx context.Context, fleet *config.Fleet, originDirectory string, fleetBudget int, isAdopting bool) error {
+	if provisioner := connector.FindProvisioner(&fleet.Origin); provisioner != nil {
+		if err := renumberOrigin(ctx, provisioner, fleet.GetShard(), originDirectory, isAdopting); err != nil {
+			return err
+		}
+	}
+	// The budget precedes the log, without which the origin cannot start, so an interrupted command leaves no backup's budget in force.
+	if err := saveBudget(fleet, originDirectory, fleetBudget); err != nil {
+		return fmt.Errorf("save the budget of the origin in %s, which must be stopped: %w", originDirectory, err)
+	}
+	return nil
 }
 
 func drawLogID(fleet *config.Fleet) keyspace.LogID {
@@ -44,26 +59,40 @@ func drawLogID(fleet *config.Fleet) keyspace.LogID {
 }
 
 func bindNewLog(fleet *config.Fleet, logID keyspace.LogID, originDirectory, dataRoot string) (keyspace.Offset, error) {
-	lastCommit, err := rowstore.BindLog(vfs.Default, originDirectory, logID)
+	plan, err := bindOrigin(fleet, logID, originDirectory)
 	if err != nil {
-		return keyspace.Offset{}, fmt.Errorf("bind the origin in %s, which must be stopped, to the new log: %w", originDirectory, err)
+		return keyspace.Offset{}, err
 	}
-	replicas := fleet.ListServers(pki.RoleLog)[:len(fleet.Log.Replicas)] // The spare joins from an empty directory.
-	for _, replica := range replicas {
-		directory := filepath.Join(dataRoot, replica.Name)
-		if err := changelog.Create(vfs.Default, directory, changelog.CreateOptions{
-			LogID: logID, Start: lastCommit, PartitionCount: fleet.GetPartitionCount(), ReplicaIndex: replica.Index, ReplicaCount: len(replicas),
-		}); err != nil {
-			return keyspace.Offset{}, fmt.Errorf("create the log replica in %s: %w", directory, err)
+	for _, replica := range fleet.ListServers(pki.RoleLog)[:plan.ReplicaCount] { // The spare joins from an empty directory.
+		if err := createReplica(filepath.Join(dataRoot, replica.Name), &plan, replica.Index); err != nil {
+			return keyspace.Offset{}, err
 		}
 	}
-	return keyspace.Offset{LogID: logID, Index: lastCommit}, nil
+	return plan.GetStart(), nil
+}
+
+// bindOrigin binds the stopped origin in directory to logID, and describes that log. It may be repeated.
+func bindOrigin(fleet *config.Fleet, logID keyspace.LogID, directory string) (Plan, error) {
+	lastCommit, err := rowstore.BindLog(vfs.Default, directory, logID)
+	if err != nil {
+		return Plan{}, fmt.Errorf("bind the origin in %s, which must be stopped, to the new log: %w", directory, err)
+	}
+	return Plan{LogID: logID, Start: lastCommit, PartitionCount: fleet.GetPartitionCount(), ReplicaCount: len(fleet.Log.Replicas)}, nil
+}
+
+func createReplica(directory string, plan *Plan, replicaIndex int) error {
+	if err := changelog.Create(vfs.Default, directory, changelog.CreateOptions{
+		LogID: plan.LogID, Start: plan.Start, PartitionCount: plan.PartitionCount, ReplicaIndex: replicaIndex, ReplicaCount: plan.ReplicaCount,
+	}); err != nil {
+		return fmt.Errorf("create the log replica in %s: %w", directory, err)
+	}
+	return nil
 }
 
 // renumberOrigin makes an origin in front of a database restart with a gap, above every earlier version. Its directory
 // holds only versions, and may be lost. Without the old log nothing shows whether it is an old copy.
-func renumberOrigin(ctx context.Context, provisioner cdc.Provisioner, shard keyspace.Shard, directory string) error {
-	start, finish, err := provisioner.ReserveVersions(ctx, vfs.Default, directory, shard)
+func renumberOrigin(ctx context.Context, provisioner cdc.Provisioner, shard keyspace.Shard, directory string, isAdopting bool) error {
+	start, finish, err := provisioner.ReserveVersions(ctx, vfs.Default, directory, shard, isAdopting)
 	if err != nil {
 		return err
 	}

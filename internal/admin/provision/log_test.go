@@ -53,7 +53,7 @@ func TestSecondLogOfAPostgresOriginStartsAboveEveryVersion(t *testing.T) {
 
 	minimum := keyspace.Index(time.Now().UnixMicro())
 	fleet := &config.Fleet{Origin: config.Origin{Postgres: database}}
-	if start, err := CreateLog(t.Context(), fleet, directory, t.TempDir()); err != nil || start.Index < minimum {
+	if start, err := CreateLog(t.Context(), fleet, directory, t.TempDir(), 100, false); err != nil || start.Index < minimum {
 		t.Fatalf("the second log starts after %d (%v), expected at least %d", start.Index, err, minimum)
 	}
 	store = openStore()
@@ -66,13 +66,13 @@ func TestSecondLogOfAPostgresOriginStartsAboveEveryVersion(t *testing.T) {
 func TestCreateLogNeedsEveryHostAndRecordsThePrimary(t *testing.T) {
 	database, directory := startDatabase(t), t.TempDir()
 	withSilentHost := &config.Postgres{URL: strings.Replace(database.URL, "host=", "host="+url.QueryEscape(t.TempDir()+","), 1)}
-	_, err := CreateLog(t.Context(), &config.Fleet{Origin: config.Origin{Postgres: withSilentHost}}, directory, t.TempDir())
+	_, err := CreateLog(t.Context(), &config.Fleet{Origin: config.Origin{Postgres: withSilentHost}}, directory, t.TempDir(), 100, false)
 	if err == nil || !strings.Contains(err.Error(), "every host of url must reply") {
 		t.Fatalf("CreateLog with %s returned %v, expected a refusal", withSilentHost.URL, err)
 	}
 	requireNoError(t, checkEmpty(directory))
 	minimum := keyspace.Index(time.Now().UnixMicro())
-	if start, err := CreateLog(t.Context(), &config.Fleet{Origin: config.Origin{Postgres: database}}, directory, t.TempDir()); err != nil || start.Index < minimum {
+	if start, err := CreateLog(t.Context(), &config.Fleet{Origin: config.Origin{Postgres: database}}, directory, t.TempDir(), 100, false); err != nil || start.Index < minimum {
 		t.Fatalf("the log of a lost directory starts after %d (%v), expected at least %d", start.Index, err, minimum)
 	}
 	requireNoError(t, rowstore.AccessStore(vfs.Default, directory, 0, func(store *rowstore.Store) error {

@@ -1,5 +1,5 @@
-// Package provision creates the state that a fleet needs before its first start.
-// No role creates such state, so a lost disk is never mistaken for a new fleet (I8).
+// Package provision creates a fleet's logs and origins, on running processes or in local directories.
+// Only an operator's command creates them, so a lost disk is never mistaken for a new fleet (I8, I11).
 package provision
 
 import (
@@ -57,14 +57,16 @@ func CreateData(fleet *config.Fleet, dataRoot string) (starts []keyspace.Offset,
 
 func createShardData(fleet *config.Fleet, dataRoot string) (keyspace.Offset, error) {
 	originDirectory := filepath.Join(dataRoot, fleet.GetOrigin().Name)
-	var err error
-	if provisioner := connector.FindProvisioner(&fleet.Origin); provisioner != nil {
-		err = provisioner.CreateStore(vfs.Default, originDirectory, 0)
-	} else {
-		err = simulated.Create(vfs.Default, originDirectory, simulated.NewBase(fleet.Origin.Simulated.BaseData))
-	}
-	if err != nil {
+	if err := createOrigin(fleet, originDirectory); err != nil {
 		return keyspace.Offset{}, fmt.Errorf("create the origin: %w", err)
 	}
 	return bindNewLog(fleet, drawLogID(fleet), originDirectory, dataRoot)
+}
+
+// createOrigin creates the store of a new fleet's origin, which is bound to no log.
+func createOrigin(fleet *config.Fleet, directory string) error {
+	if provisioner := connector.FindProvisioner(&fleet.Origin); provisioner != nil {
+		return provisioner.CreateStore(vfs.Default, directory, 0)
+	}
+	return simulated.Create(vfs.Default, directory, simulated.NewBase(fleet.Origin.Simulated.BaseData))
 }

@@ -38,7 +38,7 @@ func startBrowser(t *testing.T) browser {
 	t.Cleanup(cancel)
 	// The defaults are headless, use a new profile, and disable the sandbox only for root.
 	ctx, cancel = chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU,
-		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.WSURLReadTimeout(2*time.Minute))...)
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.StartTimeout(2*time.Minute))...)
 	t.Cleanup(cancel)
 	ctx, cancel = chromedp.NewContext(ctx)
 	t.Cleanup(cancel)
@@ -100,8 +100,8 @@ func (b browser) checkNarrowLayout() {
 func (b browser) openPage(fleet *mockFleet) (*server, *httptest.Server) {
 	s := newServer(fleet.advanceSecond())
 	s.recordSeconds(fleet, 40)
-	authenticator := auth.NewAuthenticator(auth.AccessNone, auth.NewCredential("viewer", auth.AccessRead, "secret"))
-	httpServer := httptest.NewServer(authenticator.Require(auth.AccessRead, s.newHandler()))
+	s.authenticator = auth.NewAuthenticator(auth.AccessNone, auth.NewCredential("viewer", auth.AccessRead, "secret"))
+	httpServer := httptest.NewServer(s.authenticator.Require(auth.AccessRead, s.newHandler()))
 	b.t.Cleanup(httpServer.Close)
 	b.runActions(chromedp.EmulateViewport(1280, 720), chromedp.Navigate(strings.Replace(httpServer.URL, "//", "//viewer:secret@", 1)))
 	return s, httpServer
@@ -162,6 +162,11 @@ func TestPageShowsNamesAsText(t *testing.T) {
 	s.recordSeconds(fleet, 1)
 	b.waitUntilEqual(`document.querySelector("#problems td:last-child").textContent`, name)
 	b.expectCount("u", 0)
+	fleet.changeProcesses(pki.RoleCache, "r0", func(node *status.Process) {
+		node.HotKeys = []status.HotKey{{Key: []byte("<u>" + strings.Repeat("k", 1000)), ReadsPerSecond: 9}}
+	})
+	s.recordSeconds(fleet, 1)
+	b.waitUntilEqual(`document.querySelector("#hot-keys td")?.textContent`, "<u>"+strings.Repeat("k", 1000))
 	b.runActions(chromedp.Click(chromedp.CSS(".tile.unreachable")))
 	b.waitUntilEqual(`document.querySelector("#selected h2 span").textContent`, "✕ "+name+"-0")
 	b.expectCount("u", 0)

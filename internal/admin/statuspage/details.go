@@ -48,7 +48,11 @@ func listProcessFigures(process *status.Process, isSharded bool) (figures []figu
 		addFigure("Queued keys", formatCount(process.Admission.QueuedKeys))
 		addFigure("Origin reads", formatCount(process.Admission.OriginReadsTotal))
 		addFigure("Refusals", formatCount(process.Admission.RefusalsTotal))
+	case process.Origin != nil && process.Origin.IsStandby:
+		addFigure("Log lag", formatCount(process.Origin.LagRecords)+" records")
+		addFigure("Active replica", process.Origin.ActiveAddress)
 	case process.Origin != nil:
+		addFigure("Epoch", formatCount(process.Origin.Epoch))
 		addFigure("Reads", formatCount(process.Origin.ReadsTotal))
 		addFigure("Rejected reads", formatCount(process.Origin.RejectedTotal))
 		addFigure("Committed index", formatCount(process.Origin.CommittedIndex))

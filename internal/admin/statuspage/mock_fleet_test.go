@@ -83,6 +83,10 @@ func (m *mockFleet) advanceSecond() *status.Fleet {
 			c.Reads = c.Reads.Add(status.Reads{Local: localCount, Peer: 15_000 - localCount})
 			c.Writes.Acknowledged += 200
 			processes[index].Cache = new(*c)
+			processes[index].Families = map[string]status.Reads{
+				"price": process.Families["price"].Add(status.Reads{Local: 900, Origin: 80, Refused: 20}), "stock": process.Families["stock"].Add(status.Reads{Local: 100}), "idle": {},
+			}
+			m.processes[index].Families = processes[index].Families
 		}
 	}
 	return status.NewFleet(m.now, processes)

@@ -33,6 +33,7 @@ type recording struct {
 // collectFleet is status.Collect, except that it asks the cache nodes of previous
 // directly when no log replica lists them. previous may be nil.
 func collectFleet(ctx context.Context, client *status.Client, previous *status.Fleet) *status.Fleet {
+	client.RequestsHotKeys = true
 	fleet := status.Collect(ctx, client)
 	if previous == nil {
 		return fleet
@@ -73,12 +74,17 @@ func (r *recording) extend(fleet *status.Fleet) *recording {
 	}
 }
 
-// findEvents describes the processes that became unreachable, returned or
+// findEvents describes each change of the active origin replica, and the processes that became unreachable, returned or
 // restarted. The processes of one region that do the same are one event.
 func findEvents(previous, current *status.Fleet) (events []plot.Event) {
 	earlierProcesses := map[string]*status.Process{}
 	for index := range previous.Processes {
 		earlierProcesses[previous.Processes[index].Name] = &previous.Processes[index]
+	}
+	for _, shard := range current.Shards {
+		if earlier := earlierProcesses[shard.ActiveOrigin]; earlier != nil && earlier.Origin != nil && earlier.Origin.IsStandby {
+			events = append(events, plot.Event{Seconds: getUnixSeconds(current), Label: shard.ActiveOrigin + " active"})
+		}
 	}
 	type change struct{ region, description string }
 	var changes []change

@@ -34,13 +34,14 @@ var assets embed.FS
 var pageTemplate = template.Must(template.ParseFS(assets, "page.html.tmpl"))
 
 type server struct {
-	latest atomic.Pointer[recording]
+	latest        atomic.Pointer[recording]
+	authenticator *auth.Authenticator
 }
 
 // Serve polls the fleet and serves the page on listener until ctx ends. It calls
 // getClient for each poll. Every request needs monitor access. It closes listener.
 func Serve(ctx context.Context, listener net.Listener, getClient func() *status.Client, authenticator *auth.Authenticator) error {
-	s := new(server)
+	s := &server{authenticator: authenticator}
 	s.latest.Store(&recording{fleet: collectFleet(ctx, getClient(), nil)})
 	httpServer := &http.Server{
 		Handler: authenticator.Require(auth.AccessMonitor, s.newHandler()), MaxHeaderBytes: 16 << 10,
@@ -84,7 +85,10 @@ func (s *server) newHandler() http.Handler {
 
 func (s *server) servePage(writer http.ResponseWriter, request *http.Request) {
 	var page bytes.Buffer
-	if err := pageTemplate.Execute(&page, buildView(s.latest.Load(), request.URL.Query().Get("process"))); err != nil {
+	latest := s.latest.Load()
+	v := buildView(latest, request.URL.Query().Get("process"))
+	v.addHotKeys(latest.fleet, s.authenticator.GetRequestGrant(request).GetAccess() >= auth.AccessRead)
+	if err := pageTemplate.Execute(&page, v); err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 		return
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/admin/statuspage/plot"
+	"example.com/lodestar/internal/security/auth"
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/status"
 )
@@ -25,7 +26,7 @@ func fetchPath(s *server, path string) *httptest.ResponseRecorder {
 }
 
 func newServer(fleet *status.Fleet) *server {
-	s := new(server)
+	s := &server{authenticator: auth.NewAuthenticator(auth.AccessRead)}
 	s.latest.Store(&recording{fleet: fleet})
 	return s
 }
@@ -142,7 +143,7 @@ func TestHeadlineSaysWhatClientsGetAndWhy(t *testing.T) {
 				m.processes[0].State, m.processes[0].Reason = status.StateNotReady, "the database is down"
 				m.changeProcesses(pki.RoleCache, "", stopProcess)
 			},
-			status.HealthFailing, "Reads: none. Writes: none. origin is not ready: the database is down. " +
+			status.HealthFailing, "Reads: no traffic. Writes: no traffic. origin is not ready: the database is down. " +
 				"r0-0 is unreachable: connection refused. No cache node is ready. 7 processes: 4 ready, 1 not ready, 2 unreachable.",
 		},
 		{
@@ -164,7 +165,7 @@ func TestHeadlineSaysWhatClientsGetAndWhy(t *testing.T) {
 				gateway.Region = "r1"
 				m.processes = append(m.processes, gateway)
 			},
-			status.HealthFailing, "Reads at gateways: 75.00% fresh, 25.00% refused. Writes at gateways: none. " +
+			status.HealthFailing, "Reads at gateways: 75.00% fresh, 25.00% refused. Writes at gateways: no traffic. " +
 				"Reads at cache nodes: 100% fresh. Writes at cache nodes: 100% acknowledged. Requests fail in r1. All 8 processes are ready.",
 		},
 	}

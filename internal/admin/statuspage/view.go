@@ -57,10 +57,14 @@ type view struct {
 	Legend        []stateStyle
 	Regions       []regionView
 	// Shards is empty in a fleet of one shard.
-	Shards                 []shardView
-	Selected               *tile
-	SelectedFigures        []figure
-	Problems               []problem
+	Shards          []shardView
+	Selected        *tile
+	SelectedFigures []figure
+	Problems        []problem
+	Families        []familyView
+	// HotKeysNote says why HotKeys is empty.
+	HotKeys                []hotKeyView
+	HotKeysNote            string
 	WidePlots, NarrowPlots template.HTML
 }
 
@@ -96,7 +100,7 @@ func buildView(r *recording, selectedName string) *view {
 	v := &view{
 		CollectedAt: time.UnixMilli(fleet.CollectedUnixMS).UTC().Format("15:04:05 UTC"),
 		Legend:      stateStyles, WidePlots: plot.RenderSVG(timeline), NarrowPlots: plot.RenderNarrowSVG(timeline),
-		Headline: status.BuildHeadline(fleet, traffic), Figures: listFleetFigures(fleet, traffic),
+		Headline: status.BuildHeadline(fleet, traffic), Figures: listFleetFigures(fleet, traffic), Families: listFamilyViews(traffic),
 	}
 	v.HeadlineStyle = healthStyles[v.Headline.Health]
 
@@ -208,9 +212,12 @@ func newLoadedFigure(fraction float64, remainingSeconds *float64) figure {
 
 func newTile(process *status.Process, selectedName string) tile {
 	t := tile{Name: process.Name, Style: getStateStyle(process.State), IsSelected: process.Name == selectedName}
-	if process.Log != nil && process.Log.IsLeader {
+	switch {
+	case process.Log != nil && process.Log.IsLeader:
 		t.Note = "leader"
-	} else if process.Cache != nil && process.State == status.StateWarming {
+	case process.Origin != nil:
+		t.Note = process.Origin.FormatRole()
+	case process.Cache != nil && process.State == status.StateWarming:
 		t.Note = formatPercent(process.Cache.WarmFraction)
 	}
 	return t

@@ -37,9 +37,21 @@ func (m *Manager) getStaleEntry(f *Fill) *Observation {
 // node fetches the key instead. A forwarded fill is refused, because its sender can bypass this node.
 func (m *Manager) planRelay(f *Fill) step {
 	if !f.demand.isForwarded && !f.route.hasRelayed {
-		if relay := m.options.Topology.SelectRelay(uint64(f.hash)+uint64(f.startedAt), func(p *Peer) bool { return m.canQueryPeer(f, p) }); relay != nil {
+		if relay := m.selectRelay(f); relay != nil {
 			return step{kind: stepRelay, target: relay}
 		}
 	}
 	return step{kind: stepRefuse, reason: ReasonNoAdmission}
+}
+
+// selectRelay prefers a node of another region if admission is in another too: the whole region may lack the path to it.
+func (m *Manager) selectRelay(f *Fill) *Peer {
+	isRemote := func(p *Peer) bool { return p.Link.GetAddress().Region != m.options.Region }
+	spread := uint64(f.hash) + uint64(f.startedAt)
+	if isRemote(m.selectAdmission(f.hash, 0)) {
+		if relay := m.options.Topology.SelectRelay(spread, func(p *Peer) bool { return p != nil && m.isResponsive(f, p) && isRemote(p) }); relay != nil {
+			return relay
+		}
+	}
+	return m.options.Topology.SelectRelay(spread, func(p *Peer) bool { return m.canQueryPeer(f, p) })
 }

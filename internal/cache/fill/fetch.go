@@ -31,6 +31,8 @@ type fetch struct {
 	peer    *Peer
 	sentAt  clock.Instant
 	batchID rpc.BatchID
+	// isRewarm marks a fetch from admission for which no read waited when it was sent.
+	isRewarm bool
 }
 
 func (f *fetch) isInFlight() bool { return f.peer.Link.GetBatchID() != f.batchID }
@@ -58,7 +60,7 @@ func (m *Manager) sendFetch(f *Fill, target *Peer, mode wire.FetchMode) {
 	if sent.fill != nil {
 		sent = new(fetch)
 	}
-	sent.fill, sent.peer, sent.sentAt = f, target, now
+	sent.fill, sent.peer, sent.sentAt, sent.isRewarm = f, target, now, mode == wire.FetchOrigin && f.isOnlyRewarm()
 	sent.Fetch = wire.Fetch{
 		Mode: mode, Key: f.key,
 		Required:    m.makeOffset(max(f.Fence.GetRequired(), f.demand.required)),
@@ -155,6 +157,8 @@ func (m *Manager) HandleReply(reply *wire.FetchReply) {
 	switch {
 	case f.state == stateFinished:
 		return
+	case sent.isRewarm && len(f.waiters) > 0:
+		// The waiters have a fetch of their own priority.
 	case m.canBypassOwner(sent, reply):
 		f.keepStaleEntry(fetched)
 	case reply.RefusalCode == uint8(frontend.RefusalInvalidKey):
@@ -164,7 +168,7 @@ func (m *Manager) HandleReply(reply *wire.FetchReply) {
 			fetched = nil // installing it released a later invalidation
 		}
 		refusal := m.options.Responder.MakeRefusal(reply.Reason, reply.RetryAfter)
-		if sent.Mode == wire.FetchOrigin {
+		if sent.Mode == wire.FetchOrigin && !sent.isRewarm {
 			m.recordAdmissionRefusal(sent, refusal)
 		}
 		m.refuseFill(f, refusal, fetched)
@@ -174,11 +178,21 @@ func (m *Manager) HandleReply(reply *wire.FetchReply) {
 		m.restartRoute(f, 0) // the remaining waiters need later evidence
 	case sent.Mode == wire.FetchForward && reply.Status == wire.FetchBusy:
 		f.route.recordLookup(reply.Status)
-	case sent.Mode == wire.FetchLookup:
+	case sent.Mode == wire.FetchLookup && !m.holdsReplacedVersion(f, reply):
 		f.route.recordLookup(reply.Status)
 		f.partition.refill.recordLookup(sent.peer, reply.Status)
 	}
 	m.advanceFill(f)
+}
+
+// holdsReplacedVersion reports whether reply is from a busy owner whose entry this node knows to be
+// invalidated. That owner's replay ends with the same invalidation, so it counts as a miss.
+func (m *Manager) holdsReplacedVersion(f *Fill, reply *wire.FetchReply) bool {
+	if reply.Status != wire.FetchBusy || reply.Evidence.LogID != m.log.GetID() {
+		return false
+	}
+	local, isResident := m.options.Entries.ObserveLocal(f.partition.Partition, f.hash, f.key)
+	return !isResident && reply.Version < local.Version
 }
 
 // admitReply stores the entry of reply in o and returns o, if it has one and the

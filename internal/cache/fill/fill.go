@@ -41,6 +41,8 @@ type Fill struct {
 	setIndex int32
 	// isRefresh marks a fill that renews a hot copy, and so starts without waiters.
 	isRefresh bool
+	// rewarm is nil unless StartRewarm started the fill, which is then a refresh too.
+	rewarm *Rewarm
 	// staleEntry came with the refusal of an owner that the fill has bypassed.
 	staleEntry *Observation
 
@@ -105,6 +107,9 @@ func (m *Manager) startFill(p *partition, key []byte) *Fill {
 func (m *Manager) finishFill(f *Fill) {
 	m.ReleaseInvalidation(f)
 	m.setState(f, stateFinished)
+	if f.rewarm != nil {
+		f.rewarm.OnEnd(f.rewarm)
+	}
 	if len(f.fetches) == 0 {
 		m.timers.Stop(&f.timer)
 	} else {
@@ -135,7 +140,7 @@ func (m *Manager) Join(w *Waiter, key []byte) {
 		m.options.Responder.RefuseWaiter(w, m.options.Responder.MakeRefusal(ReasonOverloaded, 0), nil)
 		return
 	}
-	m.options.HotCopies.CountRead(f.hash)
+	m.options.HotCopies.CountMiss(m.env.Now(), f.hash)
 	m.waiterCount++
 	m.options.PeerLinks.RecordCall(m.waiterCount)
 	m.rounds.RecordRequests(m.env.Now(), 1)
@@ -179,7 +184,10 @@ func (m *Manager) answerWaiters(f *Fill, a *Answer) {
 // stored. The fill finishes if that answers all its waiters.
 func (m *Manager) Offer(f *Fill, o *Observation) {
 	a := Answer{Observation: *o}
-	if f.isRefresh || m.options.HotCopies.IsHot(f.hash) {
+	if f.rewarm != nil {
+		f.rewarm.IsStored = true
+	}
+	if f.isRefresh && f.rewarm == nil || m.options.HotCopies.IsHot(m.env.Now(), f.hash) {
 		m.options.Entries.StoreCopy(f.partition.Partition, &a)
 	}
 	m.answerWaiters(f, &a)
@@ -202,7 +210,7 @@ func (m *Manager) Offer(f *Fill, o *Observation) {
 // fetched is nil, or an admitted entry that came with a refusal.
 func (m *Manager) refuseWaiters(f *Fill, limit clock.Instant, refusal frontend.Result, fetched *Observation) {
 	var lastKnown *Answer
-	if local, isResident := m.options.Entries.ObserveLocal(f.partition.Partition, f.hash, f.key); isResident {
+	if local, isResident := m.observeForFill(f); isResident {
 		lastKnown = &Answer{Observation: local}
 	} else if fetched = cmp.Or(fetched, m.getStaleEntry(f)); fetched != nil {
 		lastKnown = &Answer{Observation: *fetched}

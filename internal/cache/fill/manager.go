@@ -10,12 +10,13 @@ import (
 
 	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/cache/fence"
-	"example.com/lodestar/internal/cache/hotkey"
 	"example.com/lodestar/internal/cache/logconsumer"
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/nearcache"
+	"example.com/lodestar/internal/network/originlink"
 	"example.com/lodestar/internal/network/routing"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/placement"
@@ -27,6 +28,7 @@ const ReplyMargin = 3 * flow.WheelResolution
 // Entries holds the node's entries, and the one install path (I3).
 type Entries interface {
 	// ObserveLocal returns what the entries say about key. The value is valid until its next call.
+	// An invalidated key is not resident, but has a Version.
 	ObserveLocal(p *coverage.Partition, hash keyspace.Hash, key []byte) (Observation, bool)
 	// Install and InstallRecord raise the fence of the key's fill, and Offer it what that admits.
 	Install(p *coverage.Partition, o *Observation, guard fence.Fence, mode store.PutMode)
@@ -62,13 +64,15 @@ type Options struct {
 	PartitionCount keyspace.PartitionCount
 	Partitions     []coverage.Partition
 	Store          *store.Store
-	HotCopies      *hotkey.Table
+	HotCopies      *nearcache.Cache
 	Shedder        *flow.Shedder
 	// Owners follows the node's map. PeerLinks holds the links to the other nodes.
 	Owners    *routing.Owners[Peer]
 	PeerLinks *rpc.LinkGroup
 	// Admissions is in the same order on every node.
 	Admissions []*Peer
+	// Origin is the node's link to the active origin replica.
+	Origin *originlink.Link
 
 	RequestTimeout               time.Duration
 	MaxFillCount, MaxWaiterCount int
@@ -89,6 +93,8 @@ type Manager struct {
 	log        *logconsumer.Consumer
 	options    Options
 	partitions []partition
+	// admissionGroups holds indexes of Options.Admissions, in the order in which misses try the groups.
+	admissionGroups [][]int
 
 	// fills coalesces reads by key. timers holds the same fills, and the finished ones that still have a fetch.
 	fills     fillTable

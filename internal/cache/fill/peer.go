@@ -87,10 +87,10 @@ func (m *Manager) hasOverload(target *Peer) bool {
 
 // getStallDeadline returns when f stops waiting for the cache node target, or routing.Forever if
 // target has not stalled while the oldest read has waited. A node that is short of CPU ends each stall with a pong, so
-// rpc.BriefStallDuration bounds all of its stalls together, and not each of them.
+// routing.BriefStallDuration bounds all of its stalls together, and not each of them.
 func (m *Manager) getStallDeadline(f *Fill, target *Peer) clock.Instant {
 	// If every ping is late from the handshake on, the link takes the stalls for its round trip.
-	maxRoundTrip := rpc.BriefStallDuration
+	maxRoundTrip := routing.BriefStallDuration
 	if target.Link.GetAddress().Region == m.options.Region {
 		maxRoundTrip = routing.StallMargin
 	}
@@ -101,7 +101,7 @@ func (m *Manager) getStallDeadline(f *Fill, target *Peer) clock.Instant {
 	if target.Link.HasBeenUpSince(waitingSince) && target.Link.GetRoundTrip() <= maxRoundTrip || m.hasOverload(target) {
 		return routing.Forever
 	}
-	return waitingSince.Add(min(rpc.BriefStallDuration, m.options.RequestTimeout/2))
+	return waitingSince.Add(min(routing.BriefStallDuration, m.options.RequestTimeout/2))
 }
 
 // wakeAtStallDeadline has f continue when it stops waiting for sent.

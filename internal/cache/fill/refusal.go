@@ -25,6 +25,8 @@ func GetRefusalCode(reason string) frontend.RefusalCode {
 		return frontend.RefusalWrongShard
 	case ReasonFamilyLagging:
 		return frontend.RefusalFamilyLagging
+	case ReasonLogReplaced:
+		return frontend.RefusalLogReplaced
 	default:
 		return frontend.RefusalOther
 	}

@@ -114,7 +114,7 @@ func (m *Manager) advanceFill(f *Fill) {
 		return
 	}
 	now, p := m.env.Now(), f.partition
-	local, isResident := m.options.Entries.ObserveLocal(p.Partition, f.hash, f.key)
+	local, isResident := m.observeForFill(f)
 	if isResident && len(f.waiters) > 0 {
 		m.answerWaiters(f, &Answer{Observation: local})
 	}
@@ -157,7 +157,7 @@ func (m *Manager) takeStep(f *Fill, next step) bool {
 			m.sendFetch(f, next.target, wire.FetchOrigin)
 		}
 	case stepRestartRound:
-		if m.rounds.TakeRetry(m.env.Now()) {
+		if !f.isOnlyRewarm() && m.rounds.TakeRetry(m.env.Now()) {
 			m.restartRoute(f, roundInterval)
 		} else {
 			m.refuseFill(f, m.options.Responder.MakeRefusal(next.reason, 0), nil)
@@ -209,8 +209,8 @@ func (m *Manager) isAwaitingFetch(f *Fill) bool {
 				continue
 			}
 			m.wakeAtStallDeadline(pending)
-		} else if len(f.waiters) > 0 && m.canForward(f) {
-			continue // The owner has returned, and may hold the key.
+		} else if len(f.waiters) > 0 && (m.canForward(f) || pending.isRewarm) {
+			continue // The owner has returned, and may hold the key; or another fetch must raise the priority of its fill lease.
 		}
 		isOverdue := m.env.Now() >= dueAt
 		if pending.peer.isUp() && !isOverdue && (pending.Mode != wire.FetchForward || !f.demand.isForwarded) {
@@ -309,7 +309,7 @@ func (m *Manager) canForward(f *Fill) bool {
 // findNearestOwner returns the nearest owner that this round has not asked, or nil.
 func (m *Manager) findNearestOwner(f *Fill) *Peer {
 	return m.options.Owners.SelectNearest(f.partition.ID, int(f.partition.ID), func(owner *Peer) routing.Route {
-		return routing.Route{IsUsable: m.canQueryPeer(f, owner), IsBusy: m.env.Now() < owner.overloadedUntil, RoundTrip: owner.Link.GetRoundTrip()}
+		return routing.Route{IsUsable: m.canQueryPeer(f, owner), IsBusy: m.env.Now() < owner.overloadedUntil || owner.Link.KeepsStalling(), RoundTrip: owner.Link.GetRoundTrip()}
 	})
 }
 
@@ -347,9 +347,8 @@ func (m *Manager) hasOwner(p *partition, condition func(*Peer) bool) bool {
 // The first is also the last, because it may be ready by the time that the others
 // have declined, as in a rolling restart.
 func (m *Manager) planOriginFetch(f *Fill) step {
-	servers := m.options.Admissions
-	for position := f.route.admissionPosition; position <= len(servers); position++ {
-		if server := servers[(uint64(f.hash)%uint64(len(servers))+uint64(position))%uint64(len(servers))]; server.isUp() {
+	for position := f.route.admissionPosition; position <= m.countAdmissions(); position++ {
+		if server := m.selectAdmission(f.hash, position); server.isUp() {
 			return step{kind: stepFetchFromOrigin, target: server, position: position}
 		} else if server.isBrieflyStalled() {
 			// It may hold the key's fill lease, which the next server would duplicate.

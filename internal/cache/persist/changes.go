@@ -41,6 +41,34 @@ func (w *Writer) startRecording(p *partitionFiles, through keyspace.Index) {
 	p.changes = changeRecorder{isRecording: true, through: through, isDurable: true, evictionCount: w.options.Store.GetStats().EvictionCount}
 }
 
+// ChangeState lets the process that adopts a partition's entries continue its change file.
+type ChangeState struct {
+	Buffer       []byte
+	Cursor       snapshot.ChangeCursor
+	Through      keyspace.Index
+	MaxFileBytes int64
+}
+
+// GetChangeState returns nil if the partition's snapshot needs a rewrite, or its files are being written.
+func (w *Writer) GetChangeState(id keyspace.Partition) *ChangeState {
+	p := &w.partitions[id]
+	if p.isWritingFiles || !w.canAppendChanges(p) {
+		return nil
+	}
+	return &ChangeState{Buffer: p.changes.buffer, Cursor: p.changes.file.GetCursor(), Through: p.changes.through, MaxFileBytes: p.changes.maxFileBytes}
+}
+
+// ResumeChanges replaces the load of an adopted partition's files. With a nil state, the next round rewrites them.
+func (w *Writer) ResumeChanges(id keyspace.Partition, state *ChangeState) {
+	p := &w.partitions[id]
+	if p.mayHaveUnusedFiles = false; state != nil {
+		w.startRecording(p, state.Through)
+		c := &p.changes
+		c.buffer, c.maxFileBytes, c.isDurable = state.Buffer, state.MaxFileBytes, false
+		c.file = snapshot.ResumeChangeFile(w.options.FS, w.options.Directory, id, state.Cursor)
+	}
+}
+
 // setFile names the change file of a snapshot with snapshotBytes of entries.
 func (c *changeRecorder) setFile(file snapshot.ChangeFile, snapshotBytes int) {
 	c.file, c.maxFileBytes = file, int64(snapshotBytes/changeShareDivisor+MinChangeBytes)

@@ -13,6 +13,7 @@ import (
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/originlink"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/status"
 )
@@ -43,7 +44,7 @@ type Snapshots interface {
 type Options struct {
 	Host           Host
 	Snapshots      Snapshots
-	Origin         rpc.Address
+	Origins        []rpc.Address
 	PartitionCount keyspace.PartitionCount
 	// MaxBytes is divided among the chunks in flight.
 	MaxBytes int
@@ -94,7 +95,7 @@ type Client struct {
 	partitions           []partition
 	streams              []*stream
 	// link is nil without a lease. It is not the link of writes, whose acknowledgements would wait behind chunks.
-	link          *rpc.Link
+	link          *originlink.Link
 	lastRequestID uint64
 }
 
@@ -128,7 +129,7 @@ func (c *Client) RenewScan(request status.WarmRequest) (status.NodeScan, error) 
 		}
 	}
 	if c.link == nil {
-		c.link = rpc.NewLink(c.env, c.Origin, rpc.LinkCallbacks{OnMessage: c.handleMessage, OnDisconnect: c.abandonRequests})
+		c.link = originlink.New(c.env, c.Origins, rpc.LinkCallbacks{OnMessage: c.handleMessage, OnDisconnect: c.abandonRequests})
 		c.env.After(pollInterval, c.pollOrigin)
 	}
 	return c.progress, nil

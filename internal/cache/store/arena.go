@@ -58,6 +58,8 @@ type arena struct {
 	grantedBytes, touchedBytes atomic.Int64
 	firstFreePage              int32
 	freePageCount              int // includes the untouched pages
+	// collapsedBytes is the prefix of the pages that collapseTouchedPages has passed.
+	collapsedBytes int
 
 	// A page of leaves is reused only after the reads that could store to it.
 	retiredPages  []int32
@@ -163,6 +165,7 @@ func (a *arena) takeFreePage() int {
 func (a *arena) setTouchedPageCount(count int) {
 	a.touchedPageCount = count
 	a.touchedBytes.Store(int64(count) << a.pageShift)
+	a.collapseTouchedPages()
 }
 
 func (a *arena) addPage(id classID) {

@@ -61,7 +61,10 @@ func putLookup(s *testStore, lookup *Lookup, version keyspace.Version, mode PutM
 }
 
 func loadDataSet(b *testing.B, memoryLimit int64) *testStore {
-	s := newTestStore(b, memoryLimit, benchmarkPartitionCount)
+	return fillWithDataSet(newTestStore(b, memoryLimit, benchmarkPartitionCount))
+}
+
+func fillWithDataSet(s *testStore) *testStore {
 	keys, lookups := make([]byte, 0, batchSize*32), make([]Lookup, 0, batchSize)
 	for start := 0; start < *benchmarkEntryCount; start += batchSize {
 		keys, lookups = keys[:0], lookups[:0]

@@ -6,15 +6,6 @@ import (
 	"example.com/lodestar/internal/keyspace"
 )
 
-const maxSweptEntries = 4096
-
-// discardSweep is the progress of SweepDiscarded, from the last partition to the first.
-type discardSweep struct {
-	// partitionCount partitions remain, of which the last is swept up to next.
-	partitionCount int
-	next           position
-}
-
 // familyFloor is the least version that the entries of one family may have.
 type familyFloor struct {
 	// keyPrefix is the family's name and its separator, or empty for all families.
@@ -28,8 +19,8 @@ type familyFloors []familyFloor
 // DiscardFamily hides the entries of family that are below version, in every partition and
 // from now on. GetBatch returns them as KindInvalidated, and Scan omits them. Its time does
 // not depend on their number: they keep their memory until SweepDiscarded reaches them.
-// It reports whether the caller must start to call that. An empty family selects all entries.
-func (s *Store) DiscardFamily(family []byte, version keyspace.Version) (startsSweep bool) {
+// It reports whether it has raised a floor. An empty family selects all entries.
+func (s *Store) DiscardFamily(family []byte, version keyspace.Version) (isRaised bool) {
 	keyPrefix, floors := "", s.getFamilyFloors()
 	if len(family) > 0 {
 		keyPrefix = string(family) + ":"
@@ -39,38 +30,7 @@ func (s *Store) DiscardFamily(family []byte, version keyspace.Version) (startsSw
 	}
 	floors = slices.DeleteFunc(slices.Clone(floors), func(floor familyFloor) bool { return floor.keyPrefix == keyPrefix })
 	s.familyFloors.Store(new(append(floors, familyFloor{keyPrefix, version})))
-	startsSweep = s.discardSweep.partitionCount == 0
-	s.discardSweep = discardSweep{partitionCount: len(s.partitions)}
-	return startsSweep
-}
-
-// SweepDiscarded removes some of the hidden entries in bounded time, and reports whether more may remain.
-func (s *Store) SweepDiscarded() (hasMore bool) {
-	sweep := &s.discardSweep
-	for visitedCount := 0; visitedCount < maxSweptEntries && sweep.partitionCount > 0; visitedCount++ {
-		end := positionCount
-		if root := &s.partitions[sweep.partitionCount-1]; root.live != nil {
-			l := root.segment.getLeaf(root.live.getLeafID(sweep.next))
-			end, visitedCount = l.getEnd(), visitedCount+int(l.entryCount)
-			root.segment.removeDiscarded(root, l)
-		}
-		if sweep.next = position(end % positionCount); sweep.next == 0 {
-			sweep.partitionCount--
-		}
-	}
-	return sweep.partitionCount > 0
-}
-
-// removeDiscarded invalidates l.
-func (s *segment) removeDiscarded(root *partitionRoot, l *leaf) {
-	var view entryView
-	// A removal can merge leaves, which reuses the list.
-	for _, entry := range slices.Clone(s.hashEntries(s.listSlots(l, frequencyTombstone))) {
-		if s.decodeEntry(entry.cell, &view); s.getFamilyFloors().isDiscarded(view.getKey(), view.version) {
-			current := s.findLeaf(root, entry.hash)
-			s.removeEntry(current, entry.hash, s.findKey(current, entry.hash, view.getKey(), &view), &view)
-		}
-	}
+	return true
 }
 
 func (c *common) getFamilyFloors() familyFloors {

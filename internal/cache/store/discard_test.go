@@ -7,6 +7,7 @@ import (
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func TestDiscardFamilyHidesOnlyItsEarlierVersions(t *testing.T) {
@@ -44,13 +45,38 @@ func TestSweepRemovesEveryDiscardedEntryInSteps(t *testing.T) {
 		putEntry(s, makeEntry(makeKey(-1-index), 9, 10), PutDemanded)
 		putEntry(s, makeEntry(fmt.Appendf(nil, "stock:%d", index), 1, 10), PutDemanded)
 	}
-	if !s.DiscardFamily([]byte("key"), 9) || !s.SweepDiscarded() || s.DiscardFamily([]byte("stock"), 9) {
-		t.Fatal("expected one sweep, of more than one step")
+	cursor, keepNone := new(SweepCursor), func([]byte, keyspace.Version, Rank) bool { return false }
+	if !s.DiscardFamily([]byte("key"), 9) || !s.DiscardFamily([]byte("stock"), 9) || s.DiscardFamily([]byte("key"), 9) || !s.SweepDiscarded(cursor, keepNone) {
+		t.Fatal("expected two raised floors, and a sweep of more than one step")
 	}
-	for s.SweepDiscarded() {
+	for s.SweepDiscarded(cursor, keepNone) {
 		checkAllocations(t, s)
 	}
 	if count := s.GetStats().EntryCount; count != keptCount || readRange(s, -keptCount, 0) != keptCount {
 		t.Fatalf("entry count is %d, expected the %d that were not discarded", count, keptCount)
+	}
+}
+
+func TestSweepLeavesPlaceholdersInAFullStore(t *testing.T) {
+	testsize.SkipIfShort(t)
+	const keyCount, valueBytes = 100_000, 500
+	s := newTestStore(t, 32<<20, 4)
+	putRange(s, 0, keyCount, valueBytes, PutDemanded)
+	before := s.GetStats()
+	s.DiscardFamily([]byte("key"), 9)
+	for cursor := new(SweepCursor); s.SweepDiscarded(cursor, func([]byte, keyspace.Version, Rank) bool { return true }); {
+		checkAllocations(t, s)
+	}
+	listed := map[string]bool{}
+	for cursor, hasMore := new(SweepCursor), true; hasMore; {
+		var keys [][]byte
+		keys, hasMore = s.ListPlaceholders(cursor, "key", 0)
+		for _, key := range keys {
+			listed[string(key)] = true
+		}
+	}
+	after := s.GetStats()
+	if before.EntryCount >= keyCount || len(listed) != int(after.EntryCount) || after.EntryCount < before.EntryCount*95/100 || after.LiveBytes > before.LiveBytes/10 {
+		t.Fatalf("listed %d placeholders in %+v, expected the keys without the values of the full store %+v", len(listed), after, before)
 	}
 }

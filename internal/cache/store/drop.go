@@ -20,10 +20,14 @@ func (s *Store) Drop(partition keyspace.Partition) {
 
 func (s *segment) dropTable(t *table) {
 	s.detachTable(t)
-	t.older, s.newestDropped[t.partition] = s.newestDropped[t.partition], t
-	s.dropped = append(s.dropped, t)
+	s.pushDroppedTable(t)
 	s.freeDroppedBuckets(droppedBucketsPerDrop)
 	s.updateResidentBytes()
+}
+
+func (s *segment) pushDroppedTable(t *table) {
+	t.older, s.newestDropped[t.partition] = s.newestDropped[t.partition], t
+	s.dropped = append(s.dropped, t)
 }
 
 // freeDroppedBuckets frees the entries of up to bucketCount buckets of dropped

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"math/bits"
+	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -65,6 +66,8 @@ type geometry struct {
 	// writableStepBytes is the unit in which the pages become writable.
 	writableStepBytes int
 
+	// isShared is true if the mappings are of a file.
+	isShared bool
 	data     []byte // the pages, aligned to a huge page
 	pages    []page
 	history  []uint8
@@ -93,13 +96,16 @@ func planGeometry(limit, partitionCount, segmentCount int) geometry {
 	return g
 }
 
-// mapMemory maps the pages read-only. See segment.resizeWritablePrefix.
-func (g *geometry) mapMemory() error {
+// getMetadataBytes returns the size of the page descriptors, the cell sizes and the history.
+func (g *geometry) getMetadataBytes() int { return g.pageCount*pageMetadataBytes + g.historyBytes }
+
+// mapMemory maps anonymous pages read-only (see segment.resizeWritablePrefix), or file from fileOffset on, unless that is nil.
+func (g *geometry) mapMemory(file *os.File, fileOffset int) error {
 	pageBytes := g.pageCount << g.pageShift
 	descriptorBytes := g.pageCount * int(unsafe.Sizeof(page{}))
 	for _, request := range []struct{ size, protection int }{
-		{hugePageBytes + pageBytes + guardBytes, unix.PROT_READ},
-		{descriptorBytes + g.pageCount*2 + g.historyBytes, unix.PROT_READ | unix.PROT_WRITE},
+		{hugePageBytes + roundUp(pageBytes+guardBytes, hugePageBytes), unix.PROT_READ},
+		{g.getMetadataBytes(), unix.PROT_READ | unix.PROT_WRITE},
 	} {
 		mapping, err := unix.Mmap(-1, 0, request.size, request.protection, mappingFlags)
 		if err != nil {
@@ -110,6 +116,12 @@ func (g *geometry) mapMemory() error {
 	}
 	data, metadata := g.mappings[0], g.mappings[1]
 	g.data = data[-uintptr(unsafe.Pointer(&data[0]))%hugePageBytes:][:pageBytes]
+	if g.isShared = file != nil; g.isShared {
+		if err := g.mapFile(file, fileOffset, metadata); err != nil {
+			g.unmapMemory()
+			return err
+		}
+	}
 	if pageBytes > g.smallPrefixBytes {
 		adviseHugePages(g.data[g.smallPrefixBytes:])
 	}

@@ -6,12 +6,15 @@ import (
 	"testing"
 
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 var largeGibibytes = flag.Int64("large-gibibytes", 1, "resident memory of BenchmarkLargeStore")
 
 // The pages before the last ones count as used, so the test touches little memory.
 func TestLastPagesOfTheLargestSegmentHoldEntries(t *testing.T) {
+	testsize.SkipIfShort(t)
+	t.Parallel()
 	const usablePageCount, keyCount = 200, 400_000
 	s := newTestStore(t, MaxMemoryLimit, 1)
 	skippedCount := maxSegmentPages - usablePageCount

@@ -78,6 +78,7 @@ func (s *segment) addPages(count int) error {
 	a.freePageCount += count
 	a.grantedBytes.Store(int64(a.grantedPageCount) << s.pageShift)
 	s.limitHugePages()
+	a.collapseTouchedPages()
 	return nil
 }
 
@@ -86,6 +87,7 @@ func (s *segment) addPages(count int) error {
 func (s *segment) resizeWritablePrefix(grantedBytes int) error {
 	end := min(roundUp(grantedBytes, s.writableStepBytes), len(s.data))
 	switch {
+	case s.isShared: // Neither limit counts a shared mapping.
 	case end > s.writableBytes:
 		if err := unix.Mprotect(s.data[s.writableBytes:end], unix.PROT_READ|unix.PROT_WRITE); err != nil {
 			return err
@@ -157,7 +159,7 @@ func (s *segment) removeLastPage() bool {
 	s.prefault.endBytes.Store(min(s.prefault.endBytes.Load(), int64(start)))
 	if systemPageBytes := os.Getpagesize(); start%systemPageBytes == 0 {
 		// A reader that follows a stale cell ID into the page reads zeros. Only locked memory refuses.
-		_ = unix.Madvise(s.data[start:roundUp(end, systemPageBytes)], unix.MADV_DONTNEED)
+		discardMemory(s.data[start:roundUp(end, systemPageBytes)], s.isShared)
 	}
 	s.updateResidentBytes()
 	return true

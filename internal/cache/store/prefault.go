@@ -35,6 +35,9 @@ func (s *segment) prefaultHugePage() {
 	start := max(previousEnd, touchedBytes)
 	end := min((start+hugePageBytes)/hugePageBytes*hugePageBytes, s.arena.grantedBytes.Load())
 	if s.isPastSmallPrefix() && start < min(end, touchedBytes+prefaultLeadBytes) && s.prefault.endBytes.CompareAndSwap(previousEnd, end) {
+		if s.isShared && end-start == hugePageBytes {
+			_ = collapseHugePage(s.data[start:end]) // The writer tries again.
+		}
 		populateMemory(s.data[start:end])
 	}
 }

@@ -26,8 +26,8 @@ func (s *Store) Rebalance() (hasMore bool) {
 		return false
 	}
 	maxPageCount := maxRebalancedBytes >> s.segments[0].pageShift
-	for _, lender := range s.segments {
-		if lender.returnUnusedPages(maxPageCount) {
+	for _, source := range s.segments {
+		if source.returnUnusedPages(maxPageCount) {
 			return true
 		}
 	}
@@ -80,16 +80,16 @@ func (s *segment) getTurnover(relievedBytes int) float64 {
 func (s *Store) movePage() bool {
 	byTurnover := slices.Clone(s.segments)
 	slices.SortStableFunc(byTurnover, func(a, b *segment) int { return cmp.Compare(a.getTurnover(0), b.getTurnover(0)) })
-	borrower := byTurnover[len(byTurnover)-1]
-	pageBytes := 1 << borrower.pageShift
-	for _, lender := range byTurnover {
-		if borrower.getTurnover(pageBytes) <= maxTurnoverRatio*lender.getTurnover(0) {
+	recipient := byTurnover[len(byTurnover)-1]
+	pageBytes := 1 << recipient.pageShift
+	for _, source := range byTurnover {
+		if recipient.getTurnover(pageBytes) <= maxTurnoverRatio*source.getTurnover(0) {
 			break
 		}
-		hasPage := lender.freeSparePage(false) || lender.sampleVictimFrequency() <= borrower.sampleVictimFrequency() && lender.freeSparePage(true)
-		if hasPage && lender.removeLastPage() {
-			borrower.shortageBytes -= pageBytes
-			return borrower.addPages(1) == nil
+		hasPage := source.freeSparePage(false) || source.sampleVictimFrequency() <= recipient.sampleVictimFrequency() && source.freeSparePage(true)
+		if hasPage && source.removeLastPage() {
+			recipient.shortageBytes -= pageBytes
+			return recipient.addPages(1) == nil
 		}
 	}
 	return false

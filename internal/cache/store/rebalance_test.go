@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 const (
@@ -22,7 +24,11 @@ type segmentedStore struct {
 }
 
 func newFourSegmentStore(t *testing.T, limit int) *segmentedStore {
-	s := &segmentedStore{limit: limit, testStore: newSegmentedStore(t, Options{MemoryLimit: int64(limit), PartitionCount: testSegmentCount, SegmentCount: testSegmentCount})}
+	return tagPartitions(newSegmentedStore(t, Options{MemoryLimit: int64(limit), PartitionCount: testSegmentCount, SegmentCount: testSegmentCount}))
+}
+
+func tagPartitions(base *testStore) *segmentedStore {
+	s := &segmentedStore{limit: int(base.memoryLimit), testStore: base}
 	for index := range 100 {
 		tag := fmt.Sprintf("{%d}", index)
 		s.tags[s.partitionCount.LocateKey([]byte(tag))] = tag
@@ -58,6 +64,8 @@ func (s *segmentedStore) expectLivePercent(t *testing.T, partition, minPercent, 
 }
 
 func TestOneSegmentUsesTheMemoryThatTheOthersLeave(t *testing.T) {
+	testsize.SkipIfShort(t)
+	t.Parallel()
 	s := newFourSegmentStore(t, 128<<20)
 	s.addEntries(s.limit*3/4, PutDemanded, 2)
 	if stats := s.GetStats(); stats.EvictionCount != 0 {
@@ -67,6 +75,8 @@ func TestOneSegmentUsesTheMemoryThatTheOthersLeave(t *testing.T) {
 }
 
 func TestMemoryOfADroppedPartitionMovesBeforeAnotherSegmentEvicts(t *testing.T) {
+	testsize.SkipIfShort(t)
+	t.Parallel()
 	s := newFourSegmentStore(t, 128<<20)
 	s.addEntries(s.limit, PutDemanded, 0)
 	s.Drop(0)
@@ -79,6 +89,8 @@ func TestMemoryOfADroppedPartitionMovesBeforeAnotherSegmentEvicts(t *testing.T) 
 }
 
 func TestFullSegmentsShareMemoryByTheirDemand(t *testing.T) {
+	testsize.SkipIfShort(t)
+	t.Parallel()
 	s := newFourSegmentStore(t, 64<<20)
 	s.addEntries(s.limit, PutDemanded, 0)
 	s.addEntries(3*s.limit, PutDemanded, 0, 1, 1, 1)
@@ -87,6 +99,8 @@ func TestFullSegmentsShareMemoryByTheirDemand(t *testing.T) {
 }
 
 func TestUnreadEntriesTakeNoMemoryFromAnotherSegmentsReadEntries(t *testing.T) {
+	testsize.SkipIfShort(t)
+	t.Parallel()
 	s := newFourSegmentStore(t, 64<<20)
 	s.addEntries(s.limit, PutHot, 0)
 	s.addEntries(s.limit, PutSpeculative, 1)
@@ -95,6 +109,7 @@ func TestUnreadEntriesTakeNoMemoryFromAnotherSegmentsReadEntries(t *testing.T) {
 
 // Each phase has one writer per segment and then moves pages, while readers check keys that may not be evicted.
 func TestReadersSeeIntactEntriesWhileSegmentsAreWrittenAndRebalanced(t *testing.T) {
+	testsize.SkipIfShort(t)
 	s := newFourSegmentStore(t, testSegmentCount*MinMemoryLimit)
 	var stable [testSegmentCount]*stableKeys
 	for partition := range stable {

@@ -3,6 +3,7 @@ package store
 import "testing"
 
 func TestReleasedPagesLowerTheLimitByAtMostAQuarter(t *testing.T) {
+	t.Parallel()
 	const limit, valueBytes = 128 << 20, 2000
 	s := newTestStore(t, limit, 4)
 	putRange(s, 0, limit/valueBytes, valueBytes, PutDemanded)
@@ -19,6 +20,7 @@ func TestReleasedPagesLowerTheLimitByAtMostAQuarter(t *testing.T) {
 }
 
 func TestStoreWorksAfterReleasingAnExtraQuarter(t *testing.T) {
+	t.Parallel()
 	const valueBytes = 2000
 	for _, limit := range []int{MinMemoryLimit, 5 << 20, 64 << 20} {
 		s := newTestStore(t, int64(limit), 4)

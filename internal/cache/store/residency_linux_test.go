@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // countResidentBytes asks the kernel.
@@ -25,6 +26,8 @@ func countResidentBytes(t *testing.T, memory []byte) (byteCount int) {
 }
 
 func TestResidentMemoryStaysWithinTheLimitWhileItMovesBetweenSegments(t *testing.T) {
+	testsize.SkipIfShort(t)
+	t.Parallel()
 	s := newFourSegmentStore(t, 64<<20)
 	for partition := range testSegmentCount {
 		for range 8 {
@@ -63,6 +66,8 @@ func countWritableBytes(t *testing.T, segments []*segment) (byteCount int) {
 }
 
 func TestWritableMemoryFollowsTheLimitWhileItMovesBetweenSegments(t *testing.T) {
+	testsize.SkipIfShort(t)
+	t.Parallel()
 	s := newFourSegmentStore(t, 64<<20)
 	for partition := range testSegmentCount {
 		s.addEntries(s.limit, PutDemanded, partition)

@@ -30,6 +30,7 @@ func TestScanCursorSurvivesGrowthAndAChangeOfStore(t *testing.T) {
 }
 
 func TestInsertionInHashOrderBuildsTheSameIndex(t *testing.T) {
+	t.Parallel()
 	const entryCount = 60000
 	donor, receiver := newTestStore(t, MinMemoryLimit, 2), newTestStore(t, MinMemoryLimit, 2)
 	putRange(donor, 0, entryCount, 0, PutSpeculative)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"os"
 	"sync/atomic"
 
 	"example.com/lodestar/internal/keyspace"
@@ -38,14 +39,15 @@ type segment struct {
 	shortageBytes int
 }
 
-func (s *Store) addSegment(g geometry) error {
+// addSegment adds a segment without a grant. Its memory is anonymous if file is nil.
+func (s *Store) addSegment(g geometry, file *os.File, fileOffset int) error {
 	added := &segment{geometry: g, common: &s.common, pinned: noCell, newestDropped: map[keyspace.Partition]*table{}}
-	if err := added.mapMemory(); err != nil {
+	if err := added.mapMemory(file, fileOffset); err != nil {
 		return err
 	}
 	added.arena.initialize(&added.geometry, &s.readers)
 	s.segments = append(s.segments, added)
-	return added.addPages(s.pool.takePages(s.pool.minGrantCount))
+	return nil
 }
 
 func (s *segment) close() {

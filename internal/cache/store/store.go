@@ -26,6 +26,7 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"sync/atomic"
 	"unsafe"
 
@@ -58,6 +59,9 @@ type Options struct {
 	PartitionCount keyspace.PartitionCount
 	// SegmentCount is the number of concurrent writers. 0 selects ComputeMinSegmentCount.
 	SegmentCount int
+	// File, unless nil, is an empty result of CreateSharedFile. It holds the entries, so that another
+	// process can adopt them (image.go). The caller closes it after the Store.
+	File *os.File
 }
 
 // Stats describes a Store's contents.
@@ -77,8 +81,8 @@ type Stats struct {
 type Store struct {
 	common
 	// fixedBytes is the memory that does not depend on the entries.
-	fixedBytes   int
-	discardSweep discardSweep
+	fixedBytes  int
+	memoryLimit int64
 }
 
 // common is the state that the segments share.
@@ -103,7 +107,10 @@ type common struct {
 
 // New returns an empty Store whose partitions are all in the first segment. It reserves
 // address space; memory becomes resident as entries are added.
-func New(options Options) (*Store, error) {
+func New(options Options) (*Store, error) { return newStore(options, nil) }
+
+// newStore is New if image is nil, and otherwise Adopt.
+func newStore(options Options, image *Image) (*Store, error) {
 	if options.MemoryLimit < MinMemoryLimit || options.MemoryLimit > MaxMemoryLimit {
 		return nil, fmt.Errorf("memory limit is %d bytes, expected %d to %d", options.MemoryLimit, MinMemoryLimit, MaxMemoryLimit)
 	}
@@ -121,16 +128,42 @@ func New(options Options) (*Store, error) {
 	s.fixedBytes = int(unsafe.Sizeof(*s)) + partitionCount*int(unsafe.Sizeof(partitionRoot{})) +
 		segmentCount*(int(unsafe.Sizeof(segment{}))+writerHeapBytes+guardBytes+g.pageCount*pageMetadataBytes)
 	s.pool.initialize((limit-s.fixedBytes-s.maxDirectoryBytes-segmentCount*g.historyBytes)>>g.pageShift, g.pageShift, segmentCount)
-	for range segmentCount {
-		if err := s.addSegment(g); err != nil {
-			s.Close()
-			return nil, fmt.Errorf("map memory for a limit of %d bytes: %w", options.MemoryLimit, err)
+	s.memoryLimit = options.MemoryLimit
+	if image != nil {
+		if err := image.Layout.checkEqual(s.describeLayout(&g, segmentCount)); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.addSegments(g, segmentCount, options.File, image); err != nil {
+		s.Close()
+		return nil, fmt.Errorf("map memory for a limit of %d bytes: %w", options.MemoryLimit, err)
+	}
+	return s, nil
+}
+
+func (s *Store) addSegments(g geometry, count int, file *os.File, image *Image) error {
+	if file != nil {
+		if err := file.Truncate(int64(count * g.getFileBytes())); err != nil {
+			return err
+		}
+	}
+	for index := range count {
+		if err := s.addSegment(g, file, index*g.getFileBytes()); err != nil {
+			return err
 		}
 	}
 	for index := range s.partitions {
 		s.partitions[index].segment = s.segments[0]
 	}
-	return s, nil
+	if image != nil {
+		return s.restoreImage(image)
+	}
+	for _, added := range s.segments {
+		if err := added.addPages(s.pool.takePages(s.pool.minGrantCount)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // AssignPartition makes the segment at segmentIndex hold partition, which must have no entries.
@@ -145,10 +178,21 @@ func (s *Store) AssignPartition(partition keyspace.Partition, segmentIndex int) 
 // Close waits for the reads in progress and releases the memory. Afterwards the
 // Store is empty and stores nothing.
 func (s *Store) Close() {
+	if s.stopReads() {
+		s.releaseMemory()
+	}
+}
+
+// stopReads reports whether the Store was open.
+func (s *Store) stopReads() bool {
 	if s.readers.isClosed.Swap(true) {
-		return
+		return false
 	}
 	s.readers.waitUntilIdle()
+	return true
+}
+
+func (s *Store) releaseMemory() {
 	for index := range s.partitions {
 		s.partitions[index].live = nil
 		s.partitions[index].directory.Store(nil)

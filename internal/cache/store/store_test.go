@@ -7,6 +7,7 @@ import (
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func TestNewRejectsInvalidOptions(t *testing.T) {
@@ -25,6 +26,8 @@ func TestNewRejectsInvalidOptions(t *testing.T) {
 
 // Each page size has its own size classes and chunk size.
 func TestEverySizeRoundTripsAtEveryPageSize(t *testing.T) {
+	testsize.SkipIfShort(t)
+	t.Parallel()
 	for _, limit := range []int64{4 << 20, 16 << 20, 64 << 20, 256 << 20, MaxSegmentBytes, MaxMemoryLimit} {
 		s := newTestStore(t, limit, keyspace.SlotCount)
 		version := keyspace.Version(0)
@@ -111,6 +114,8 @@ func TestSpeculativeEntriesEvictOnlyEntriesThatWereNeverRead(t *testing.T) {
 }
 
 func TestWorkingSetSurvivesAScanAndBulkUpdates(t *testing.T) {
+	testsize.SkipIfShort(t)
+	t.Parallel()
 	const workingSetSize = 10000
 	s := newTestStore(t, 4<<20, 4)
 	putRange(s, 0, workingSetSize, 100, PutDemanded)
@@ -129,6 +134,8 @@ func TestWorkingSetSurvivesAScanAndBulkUpdates(t *testing.T) {
 }
 
 func TestNewWorkingSetReplacesAFrequentOne(t *testing.T) {
+	testsize.SkipIfShort(t)
+	t.Parallel()
 	const workingSetSize = 12000
 	s := newTestStore(t, MinMemoryLimit, 4)
 	random := rand.New(rand.NewPCG(1, 0))
@@ -145,6 +152,8 @@ func TestNewWorkingSetReplacesAFrequentOne(t *testing.T) {
 }
 
 func TestMemoryMovesBetweenSizesAndFromTheIndex(t *testing.T) {
+	testsize.SkipIfShort(t)
+	t.Parallel()
 	const limit = 8 << 20
 	s := newTestStore(t, limit, 4)
 	putRange(s, 0, 400000, 0, PutSpeculative)
@@ -222,6 +231,7 @@ func TestCompactionMovesLiveAndDroppedLeaves(t *testing.T) {
 }
 
 func TestLargeValueDisplacesSmallEntriesInBoundedSteps(t *testing.T) {
+	t.Parallel()
 	s := newTestStore(t, 4<<20, 4)
 	putRange(s, 0, 200000, 0, PutDemanded)
 	for attemptCount, result := 0, PutSkipped; result != PutStored; attemptCount++ {

@@ -17,6 +17,7 @@ func deleteKey(s *testStore, index int) {
 
 func TestTombstonesDoNotDisplaceValues(t *testing.T) {
 	testsize.SkipIfShort(t)
+	t.Parallel()
 	const liveCount = 20000
 	for _, readCount := range []int{0, 1} {
 		s := newTestStore(t, 4<<20, 4)

@@ -6,6 +6,7 @@ import (
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 // chunkBufferBytes is about the memory of a chunkBuffer.
@@ -16,6 +17,8 @@ type chunkBuffer struct {
 	wire.TransferChunk
 	plain, compressed []byte
 	batch             Batch
+	// releaseFrame is nil unless the chunk aliases a buffer that its connection has handed over.
+	releaseFrame func()
 }
 
 var chunkBuffers = sync.Pool{New: func() any { return new(chunkBuffer) }}
@@ -27,12 +30,30 @@ func acquireChunkBuffer(chunk *wire.TransferChunk) *chunkBuffer {
 }
 
 func (b *chunkBuffer) release() {
-	b.Filter = nil
+	if b.releaseFrame != nil {
+		b.releaseFrame()
+	}
+	b.Entries, b.Filter, b.batch.data, b.releaseFrame = nil, nil, nil, nil
 	chunkBuffers.Put(b)
 }
 
-// copyContent ends the chunk's references to the buffer of its connection.
-func (b *chunkBuffer) copyContent() {
+// send passes b to conn, which releases it. The copy of a large chunk would be the longest serial step of a
+// donor, so it is left to the connection. That holds at most about twice the bytes that it counts as unsent.
+func (b *chunkBuffer) send(conn rpc.Conn) {
+	if b.IsCompressed || 2*len(b.Entries) < max(cap(b.plain), MaxChunkBytes) {
+		conn.Send(&b.TransferChunk)
+		b.release()
+		return
+	}
+	b.compressed = nil
+	rpc.SendBulk(conn, &b.TransferChunk, len(b.Entries)+len(b.Filter), b.release)
+}
+
+// retainContent keeps the content of a chunk that link is delivering valid until release.
+func (b *chunkBuffer) retainContent(link *rpc.Link) {
+	if b.releaseFrame = link.RetainInput(); b.releaseFrame != nil {
+		return
+	}
 	destination := &b.plain
 	if b.IsCompressed {
 		destination = &b.compressed

@@ -198,8 +198,7 @@ func (d *Donor) finishChunk(chunk *chunkBuffer, conn rpc.Conn, chargedBytes int)
 	d.Pacing.MarkUsed()
 	d.Pacing.Send.ChargeBytes(d.env.Now(), size-chargedBytes)
 	d.SentBytes.Add(float64(size))
-	conn.Send(&chunk.TransferChunk)
-	chunk.release()
+	chunk.send(conn)
 }
 
 // fillChunk adds the entries and the part of the filter that request asks for. It runs in a section of the workers.

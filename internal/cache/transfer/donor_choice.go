@@ -13,8 +13,8 @@ import (
 const (
 	// coldRetryInterval is how long a donor's report that it is cold stays valid.
 	coldRetryInterval = time.Second
-	// donorWaitHalfLife ages a donor's reported wait, so that a slow donor is tried again.
-	donorWaitHalfLife = time.Second
+	// donorDelayHalfLife ages a donor's delay, so that a slow donor is tried again.
+	donorDelayHalfLife = time.Second
 	// costPerRequest is what each request in flight to a donor adds to its cost.
 	costPerRequest = 20 * time.Millisecond
 )
@@ -33,17 +33,18 @@ type donorState struct {
 	links                       []*donorLink
 	requestCount, receivedBytes int
 	baseRoundTrip               time.Duration
-	// wait is the time that the chunk received at receivedAt spent in the donor's queue.
-	wait       time.Duration
+	// delay is the time that the chunk received at receivedAt took beyond baseRoundTrip. That includes
+	// the queues in the donor's sockets and machine, which its process does not see.
+	delay      time.Duration
 	receivedAt clock.Instant
 }
 
 func (d *donorState) recordChunk(now clock.Instant, roundTrip, wait time.Duration) {
 	d.baseRoundTrip = min(d.baseRoundTrip, roundTrip, d.link.GetRoundTrip())
-	d.wait, d.receivedAt = wait, now
+	d.delay, d.receivedAt = wait+roundTrip-d.baseRoundTrip, now
 }
 
-// getCost prefers the node's own region, and then the donor with the shortest queue.
+// getCost prefers the node's own region, and then the donor with the shortest delay.
 func (d *donorState) getCost(now clock.Instant, t *Transfer, isLocal bool) time.Duration {
 	switch {
 	case d.link == t.failedDonor:
@@ -51,8 +52,8 @@ func (d *donorState) getCost(now clock.Instant, t *Transfer, isLocal bool) time.
 	case isLocal:
 		return -1
 	default:
-		halfLifeCount := max(now.Sub(d.receivedAt)/donorWaitHalfLife, 0)
-		return d.wait>>halfLifeCount + time.Duration(d.requestCount)*costPerRequest
+		halfLifeCount := max(now.Sub(d.receivedAt)/donorDelayHalfLife, 0)
+		return d.delay>>halfLifeCount + time.Duration(d.requestCount)*costPerRequest
 	}
 }
 

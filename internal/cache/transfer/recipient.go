@@ -304,7 +304,7 @@ func (r *Recipient) HandleChunk(message *wire.TransferChunk) {
 	request.donor.receivedBytes += size
 	r.addLink(request.donor)
 	chunk := acquireChunkBuffer(message)
-	chunk.copyContent()
+	chunk.retainContent(request.link.Link)
 	r.decodeChunk(request, chunk)
 }
 

@@ -28,18 +28,14 @@ type checkpoint struct {
 	term, vote   uint64
 	base         AppliedState
 	firstSegment SegmentNumber
-	// needsEpochFormat makes an earlier release refuse the directory. It would take a claim, or a change of the spare, for a damaged entry.
-	needsEpochFormat bool
+	// version makes an earlier release refuse the directory. It would take a later kind of entry for a damaged one.
+	version uint8
 }
 
 // Code implements wire.Coder.
 func (k *checkpoint) Code(c *wire.Codec) {
-	version := uint8(formatVersion)
-	if k.needsEpochFormat {
-		version = epochFormatVersion
-	}
-	wire.Int(c, &version)
-	k.needsEpochFormat = version == epochFormatVersion
+	k.version = max(k.version, formatVersion)
+	wire.Int(c, &k.version)
 	wire.Int(c, &k.LogID)
 	wire.Int(c, &k.PartitionCount)
 	wire.Int(c, &k.MemberID)
@@ -67,8 +63,8 @@ func readCheckpoint(fs vfs.FS, directory string) (*checkpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	if body, err := verifyFrame(data); err == nil && body[0] != formatVersion && body[0] != epochFormatVersion {
-		return nil, fmt.Errorf("checkpoint format version is %d, expected %d or %d", body[0], formatVersion, epochFormatVersion)
+	if body, err := verifyFrame(data); err == nil && (body[0] < formatVersion || body[0] > commitFormatVersion) {
+		return nil, fmt.Errorf("checkpoint format version is %d, expected %d to %d", body[0], formatVersion, commitFormatVersion)
 	}
 	stored := new(checkpoint)
 	if err := decodeFrame(data, stored); err != nil {

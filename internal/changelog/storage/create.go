@@ -37,3 +37,12 @@ func Create(fs vfs.FS, directory string, own Identity, replicaCount int, head ke
 		firstSegment: 1,
 	}))
 }
+
+// HasLogFiles reports whether directory holds a log, or a part of one.
+func HasLogFiles(fs vfs.FS, directory string) (bool, error) {
+	if _, err := fs.Stat(fs.PathJoin(directory, CheckpointFileName)); !errors.Is(err, os.ErrNotExist) {
+		return err == nil, err
+	}
+	segments, err := listSegments(fs, directory)
+	return len(segments) > 0, err
+}

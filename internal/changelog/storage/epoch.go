@@ -5,9 +5,11 @@ import (
 	"example.com/lodestar/internal/keyspace"
 )
 
-// OriginState is the replicated state of the origin's epoch (I10). It changes only with a claim.
+// OriginState is the replicated state of the origin's epoch (I10).
 type OriginState struct {
 	wire.EpochHolder
+	// HasCommits is set once a replicated commit is applied. AppliedState codes it.
+	HasCommits bool
 	// startHead was the head at the claim, and its record was published in startHeadEpoch.
 	startHead      keyspace.Index
 	startHeadEpoch wire.OriginEpoch
@@ -35,6 +37,6 @@ func (s *AppliedState) AllowsClaim(claim *wire.EpochClaim) bool {
 
 func (s *AppliedState) applyClaim(claim *wire.EpochClaim) {
 	if s.AllowsClaim(claim) {
-		s.Origin = OriginState{EpochHolder: claim.Holder, startHead: s.Head, startHeadEpoch: s.GetHeadEpoch()}
+		s.Origin = OriginState{EpochHolder: claim.Holder, HasCommits: s.Origin.HasCommits, startHead: s.Head, startHeadEpoch: s.GetHeadEpoch()}
 	}
 }

@@ -14,6 +14,8 @@ const (
 	formatVersion = 1
 	// epochFormatVersion is that of the checkpoint of a log that has held a CommandClaim or a spare.
 	epochFormatVersion = 2
+	// commitFormatVersion is that of the checkpoint of a log that has held a replicated commit.
+	commitFormatVersion = 3
 	// frameHeaderBytes is the size of a frame's body length and checksum.
 	frameHeaderBytes = 8
 	maxFrameBytes    = 2 * wire.MaxFrameBytes

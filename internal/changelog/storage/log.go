@@ -56,8 +56,10 @@ type Log struct {
 	// unappliedChanges holds the entries with a membership change that are not yet applied.
 	unappliedChanges []*CachedEntry
 	firstSegment     SegmentNumber
-	// needsEpochFormat is that of the next checkpoint.
-	needsEpochFormat bool
+	// checkpointVersion is the format of the next checkpoint.
+	checkpointVersion uint8
+	// NeededAfter, unless nil, is the position of an origin replica that has yet to store the later records.
+	NeededAfter *keyspace.Index
 	// lastFlaggedSegment is the last one that Open found with needsWatermarkFlag, or at which a flagged checkpoint starts, or 0.
 	lastFlaggedSegment SegmentNumber
 	// hasUnflaggedCheckpoint is set while the checkpoint is that of an earlier release.
@@ -190,9 +192,8 @@ func (s *Log) Save(message *raftpb.Message) error {
 		if err != nil {
 			return err
 		}
-		isOfSpare := entry.ConfChange != nil && MemberID(entry.ConfChange.GetNodeId()).GetRank() == s.options.ReplicaCount
-		if (entry.Kind == CommandClaim || isOfSpare) && !s.needsEpochFormat {
-			s.needsEpochFormat = true
+		if version := entry.getFormatVersion(s.options.ReplicaCount); version > max(s.checkpointVersion, formatVersion) {
+			s.checkpointVersion = version
 			s.SaveCheckpoint()
 		}
 		// Raft requires that a membership change in the log implies that the
@@ -219,7 +220,7 @@ func (s *Log) ResetTo(state AppliedState) {
 	s.Base, s.Applied, s.Commit = state, state, state.Index
 	s.entries, s.StateChanges, s.unappliedChanges, s.RetainedBytes = nil, nil, nil, 0
 	s.tailIndex, s.tailBytes, s.UnappliedBytes = state.Index+1, 0, 0
-	s.needsEpochFormat = s.needsEpochFormat || state.needsEpochFormat()
+	s.checkpointVersion = max(s.checkpointVersion, state.getFormatVersion())
 	s.generation++
 	s.Writer.rotateSegment()
 }
@@ -227,7 +228,7 @@ func (s *Log) ResetTo(state AppliedState) {
 func (s *Log) addEntry(entry *CachedEntry, position diskPosition, size uint32, storedAt clock.Instant) {
 	s.truncateAfter(entry.GetIndex() - 1)
 	s.entries = append(s.entries, EntryInfo{
-		term: entry.GetTerm(), StoredAt: storedAt, hasCommand: entry.Kind != 0 && entry.Kind != CommandClaim, position: position, Size: size, Cached: entry,
+		term: entry.GetTerm(), StoredAt: storedAt, hasCommand: entry.Kind != 0 && entry.Kind != CommandClaim && !entry.isLeadingPart(), position: position, Size: size, Cached: entry,
 	})
 	s.countEntryBytes(int(size))
 	if entry.ConfChange != nil {
@@ -257,13 +258,16 @@ func (s *Log) countEntryBytes(size int) {
 func (s *Log) ApplyNextEntry() (entry *CachedEntry, isRejected bool) {
 	info := s.GetInfo(s.Applied.Index + 1)
 	entry = info.Cached
-	isRejected = s.Applied.Apply(entry)
+	hadCommits := s.Applied.Origin.HasCommits
+	if isRejected = s.Applied.Apply(entry); !isRejected {
+		s.releaseParts(entry)
+	}
 	info.Head = s.Applied.Head
 	s.UnappliedBytes -= int(info.Size)
 	if entry.ConfChange != nil {
 		s.unappliedChanges = s.unappliedChanges[1:]
 	}
-	if entry.ConfChange != nil || entry.Kind == CommandClaim {
+	if entry.ConfChange != nil || hadCommits != s.Applied.Origin.HasCommits || entry.Kind == CommandClaim {
 		s.StateChanges = append(s.StateChanges, AppliedState{LogPosition: s.Applied.LogPosition, Members: s.Applied.Members, Origin: s.Applied.Origin, Spare: s.Applied.Spare})
 	}
 	for s.tailBytes > s.options.TailBytes && s.IsReleasable(s.tailIndex) {

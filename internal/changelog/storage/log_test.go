@@ -126,12 +126,12 @@ func sealFrames(data []byte) []byte {
 func TestUnusableDirectoryIsReportedAndKept(t *testing.T) {
 	newerFormat := createDisk(t, 0, 3)
 	data := storagetest.ReadFile(t, newerFormat, CheckpointFileName)
-	data[frameHeaderBytes] = epochFormatVersion + 1
+	data[frameHeaderBytes] = commitFormatVersion + 1
 	storagetest.WriteFile(t, newerFormat, CheckpointFileName, sealFrames(data))
 	unreadable := createDisk(t, 0, 3)
 	appendEntries(t, unreadable, 2, 2, 2, 0)
 	for expected, disk := range map[string]vfs.FS{
-		"format version is 3":           newerFormat,
+		"format version is 4":           newerFormat,
 		"replica index 1 of 3 replicas": createDisk(t, 1, 3),
 		"replica index 0 of 5 replicas": createDisk(t, 0, 5),
 		"injected error": errorfs.Wrap(unreadable, errorfs.InjectorFunc(func(op errorfs.Op) error {

@@ -59,7 +59,7 @@ func (s *Log) recoverLog(stored *checkpoint) error {
 		return err
 	}
 	s.Identity, s.CurrentTerm, s.firstSegment = stored.Identity, stored.term, stored.firstSegment
-	s.needsEpochFormat = stored.needsEpochFormat
+	s.checkpointVersion = stored.version
 	if s.hasUnflaggedCheckpoint = stored.vote != computeFlaggedVote(s.firstSegment); !s.hasUnflaggedCheckpoint {
 		s.lastFlaggedSegment = s.firstSegment
 	}

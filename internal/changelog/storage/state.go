@@ -105,6 +105,11 @@ type Command struct {
 	// OriginEpoch is that of the records' publisher.
 	OriginEpoch wire.OriginEpoch
 	Claim       *wire.EpochClaim
+	// Commit is zero unless the records are part of a replicated commit, which needs wire.Version5 at every replica.
+	Commit     wire.CommitRange
+	Supplement []byte
+	// PartHeads, in the last entry of a commit, has the last record of each of its other entries.
+	PartHeads []keyspace.Index
 }
 
 // Code implements wire.Coder.
@@ -127,6 +132,11 @@ func (m *Command) Code(c *wire.Codec) {
 	wire.Bytes(c, &m.Payload)
 	if m.OriginEpoch != 0 || c.HasUnreadBytes() {
 		wire.Int(c, &m.OriginEpoch)
+	}
+	if !m.Commit.IsZero() || c.HasUnreadBytes() {
+		m.Commit.Code(c)
+		wire.Bytes(c, &m.Supplement)
+		wire.TrailingSlice(c, &m.PartHeads, wire.Int)
 	}
 }
 
@@ -170,7 +180,16 @@ func (s *AppliedState) applyConfChange(change *raftpb.ConfChange) {
 	}
 }
 
-func (s *AppliedState) needsEpochFormat() bool { return s.Origin.Epoch != 0 || s.Spare.ID != 0 }
+func (s *AppliedState) getFormatVersion() uint8 {
+	switch {
+	case s.Origin.HasCommits:
+		return commitFormatVersion
+	case s.Origin.Epoch != 0 || s.Spare.ID != 0:
+		return epochFormatVersion
+	default:
+		return formatVersion
+	}
+}
 
 // Code implements wire.Coder. A state of epoch 0 without a spare has the encoding of 774188c.
 func (s *AppliedState) Code(c *wire.Codec) {
@@ -180,9 +199,12 @@ func (s *AppliedState) Code(c *wire.Codec) {
 
 // codeLastFields must end the encoding of its value.
 func (s *AppliedState) codeLastFields(c *wire.Codec) {
-	if s.needsEpochFormat() || c.HasUnreadBytes() {
+	if s.getFormatVersion() >= epochFormatVersion || c.HasUnreadBytes() {
 		s.Origin.Code(c)
 		s.Spare.code(c)
+	}
+	if s.Origin.HasCommits || c.HasUnreadBytes() {
+		wire.Bool(c, &s.Origin.HasCommits)
 	}
 }
 
@@ -202,14 +224,16 @@ func (s *AppliedState) Apply(entry *CachedEntry) (isRejected bool) {
 	switch {
 	case entry.ConfChange != nil:
 		s.applyConfChange(entry.ConfChange)
+	case entry.isLeadingPart():
 	case entry.Kind == CommandRecords:
-		if entry.First > s.Head+1 {
+		if cmp.Or(entry.Commit.First, entry.First) > s.Head+1 {
 			return true
 		}
 		if entry.OriginEpoch != s.Origin.Epoch {
 			return true
 		}
 		s.Head = max(s.Head, entry.GetLastRecord())
+		s.Origin.HasCommits = s.Origin.HasCommits || !entry.Commit.IsZero()
 	case entry.Kind == CommandClaim:
 		s.applyClaim(entry.Claim)
 	case entry.Kind == CommandPlacement && entry.Epoch > s.MapEpoch:
@@ -228,6 +252,18 @@ type CachedEntry struct {
 	directory []recordLocation
 	// groups is nil unless the directory is large.
 	groups *groupIndex
+}
+
+// getFormatVersion returns the first checkpoint format whose readers know the entry.
+func (e *CachedEntry) getFormatVersion(replicaCount int) uint8 {
+	switch {
+	case !e.Commit.IsZero():
+		return commitFormatVersion
+	case e.Kind == CommandClaim || e.ConfChange != nil && MemberID(e.ConfChange.GetNodeId()).GetRank() == replicaCount:
+		return epochFormatVersion
+	default:
+		return formatVersion
+	}
 }
 
 // DecodeEntry decodes the command or membership change in raftEntry.

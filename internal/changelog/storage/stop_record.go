@@ -20,6 +20,8 @@ type StopRecord struct {
 	Identity
 	Term     uint64
 	Position LogPosition
+	// WitnessLockID identifies the witness's lock on its directory. Release 5d96ac2b wrote none.
+	WitnessLockID uint64
 }
 
 // Code implements wire.Coder.
@@ -33,6 +35,9 @@ func (r *StopRecord) Code(c *wire.Codec) {
 	wire.Int(c, &r.Term)
 	wire.Int(c, &r.Position.Term)
 	wire.Int(c, &r.Position.Index)
+	if !c.IsDecoding() || c.HasUnreadBytes() {
+		wire.Int(c, &r.WitnessLockID)
+	}
 }
 
 // GetStopRecordPath returns the path of the file of a StopRecord.

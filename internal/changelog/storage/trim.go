@@ -24,13 +24,14 @@ func (s *Log) discountDowntime() {
 // itself, since the trim point is no part of the replicated state. An entry's
 // age counts from when this replica stored it, so that neither another machine's
 // clock nor a step of the wall clock trims it early or late.
+// Only the size limit trims a record after NeededAfter.
 func (s *Log) TrimExpiredEntries() {
 	cutoff := s.env.Now().Add(-s.options.Retention)
 	through, remainingBytes := s.Base.Index, s.RetainedBytes
 	for index := through + 1; s.IsReleasable(index); index++ {
 		info := s.GetInfo(index)
 		isOversized := remainingBytes > s.limitBytes
-		if !isOversized && info.hasCommand && info.StoredAt > cutoff {
+		if !isOversized && info.hasCommand && (info.StoredAt > cutoff || s.NeededAfter != nil && info.Head > *s.NeededAfter) {
 			break
 		}
 		if isOversized || info.hasCommand {
@@ -84,7 +85,7 @@ func (s *Log) SaveCheckpoint() {
 	first, end := s.firstSegment, s.getFirstNeededSegment()
 	s.firstSegment, s.hasUnflaggedCheckpoint = end, false
 	s.Writer.replaceCheckpoint(&checkpoint{
-		Identity: s.Identity, term: s.CurrentTerm, vote: computeFlaggedVote(end), base: s.getBaseState(), firstSegment: end, needsEpochFormat: s.needsEpochFormat,
+		Identity: s.Identity, term: s.CurrentTerm, vote: computeFlaggedVote(end), base: s.getBaseState(), firstSegment: end, version: s.checkpointVersion,
 	})
 	s.Writer.RunWhenDurable(func() {
 		var err error

@@ -10,6 +10,7 @@ import (
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/cdc/cdctest"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // defect is one breach of the connector contract.
@@ -27,6 +28,7 @@ const (
 )
 
 func TestConformanceSuiteRejectsBrokenConnectors(t *testing.T) {
+	testsize.SkipIfShort(t)
 	t.Parallel()
 	for broken, expected := range map[defect]struct{ checkName, message string }{
 		claimsVisibility:     {"InvisibleCommitIsHeldBack", `price:{1} is "new", expected "old"`},
@@ -61,7 +63,7 @@ func (c brokenConnector) DecodeState(encoded []byte) (cdc.State, error) {
 	}
 	if c.defect == forgetsRevisions {
 		for name, f := range c.families {
-			f.revision = c.database.tables[name].revision
+			f.revision = c.database.tables[c.database.getTableName(name)].revision
 		}
 	}
 	return state, err

@@ -3,6 +3,9 @@ package memory
 import (
 	"fmt"
 	"math/rand/v2"
+	"path"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,11 +18,16 @@ import (
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/rowstore"
 	"example.com/lodestar/internal/task"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func TestConformance(t *testing.T) {
 	t.Parallel()
 	cdctest.RunChecks(t, func(t *testing.T) cdctest.Database {
+		// Each check waits at least a second for its first permits.
+		if name := path.Base(t.Name()); name != "WritesApplyInOrder" && name != "StreamResumesWithoutAGap" {
+			testsize.SkipIfShort(t)
+		}
 		t.Parallel()
 		return newTestDatabase(func(c *Connector) cdc.Connector { return c })
 	})
@@ -32,13 +40,20 @@ type testDatabase struct {
 }
 
 func newTestDatabase(wrapConnector func(*Connector) cdc.Connector) testDatabase {
-	return testDatabase{NewDatabase(cdctest.Families...), wrapConnector}
+	database := NewDatabase(append([]string{cdctest.ChildFamily}, cdctest.Families...)...)
+	database.AddList(cdctest.ListFamily, List{Table: cdctest.ChildFamily, MaxRowCount: cdctest.MaxListRows, GetKey: func(childKey string) string {
+		id, _ := strconv.Atoi(strings.Trim(strings.TrimPrefix(childKey, cdctest.ChildFamily), ":{}"))
+		return fmt.Sprintf("%s:{%d}", cdctest.ListFamily, id/cdctest.IDsPerList)
+	}})
+	return testDatabase{database, wrapConnector}
 }
+
+func (d testDatabase) PauseStreams() func() { return d.database.PauseStreams() }
 
 func (testDatabase) CreateStore(fs vfs.FS, directory string) error { return Create(fs, directory) }
 
 func (d testDatabase) StartOrigin(loop *rpc.Loop, options host.Options) (cdctest.Origin, error) {
-	store, err := rowstore.Open(options.FS, options.Directory, StoreKind, rowstore.Options{InlineLimit: options.InlineLimit, Logger: options.Logger})
+	store, err := rowstore.Open(options.FS, options.Directory, StoreKind, options.GetStoreOptions())
 	if err != nil {
 		return nil, err
 	}

@@ -60,13 +60,11 @@ type family struct {
 	isFollowed bool
 }
 
-// NewConnector returns a connector that maps each table of database.
+// NewConnector returns a connector that maps each table and list of database.
 func NewConnector(database *Database, options Options) *Connector {
-	c := &Connector{Options: options, database: database, names: slices.Sorted(maps.Keys(database.tables)), families: map[string]*family{}}
-	for _, name := range c.names {
-		c.families[name] = new(family)
-	}
-	return c
+	names := slices.AppendSeq(slices.Collect(maps.Keys(database.tables)), maps.Keys(database.lists))
+	slices.Sort(names)
+	return &Connector{Options: options, database: database, names: names, families: map[string]*family{}}
 }
 
 // state is saved with the rows. No release stores it, so it has no format version.
@@ -87,6 +85,12 @@ func (c *Connector) EncodeState(saved *cdc.State) []byte {
 
 // DecodeState implements cdc.Connector.
 func (c *Connector) DecodeState(encoded []byte) (cdc.State, error) {
+	for _, name := range c.names {
+		c.families[name] = new(family)
+	}
+	if encoded == nil {
+		return cdc.State{}, nil
+	}
 	decoded := state{families: c.families}
 	err := wire.Decode(encoded, &decoded)
 	for _, saved := range decoded.Families {
@@ -98,7 +102,7 @@ func (c *Connector) DecodeState(encoded []byte) (cdc.State, error) {
 // DescribeFamilies implements cdc.Connector.
 func (c *Connector) DescribeFamilies() (descriptions []cdc.FamilyDescription) {
 	for _, name := range c.names {
-		description := cdc.FamilyDescription{Name: name, Mapping: mapping{name}, IsSuspended: c.families[name].suspensionCount > 0}
+		description := cdc.FamilyDescription{Name: name, Mapping: mapping{name, c.database.lists[name].MaxRowCount}, IsSuspended: c.families[name].suspensionCount > 0}
 		if description.IsSuspended {
 			description.Failure = fmt.Errorf("family %q: %w", name, errSuspended)
 		}
@@ -111,11 +115,37 @@ func (c *Connector) DescribeFamilies() (descriptions []cdc.FamilyDescription) {
 func (c *Connector) EstimateRows(family *cdc.Family) uint64 {
 	c.database.mutex.Lock()
 	defer c.database.mutex.Unlock()
-	return uint64(len(c.database.tables[family.Name].rows))
+	return uint64(len(c.database.tables[c.database.getTableName(family.Name)].rows))
 }
 
-// OpenSession implements cdc.Connector. The database runs statements only for its latest session.
+// ListStandbysWithoutSlot implements cdc.Connector.
+func (*Connector) ListStandbysWithoutSlot() []string { return nil }
+
+// OpenSession implements cdc.Connector.
 func (c *Connector) OpenSession(ctx context.Context, options cdc.SessionOptions) (cdc.Session, error) {
+	s, err := c.connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if _, err = s.Activate(options); err == nil {
+		err = s.Fence()
+	}
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// PrepareSession implements cdc.Connector. A stream costs nothing to open, so it prepares only the connection.
+func (c *Connector) PrepareSession(ctx context.Context, options cdc.PrepareOptions) (cdc.PreparedSession, error) {
+	if _, err := options.LoadCursor(); err != nil {
+		return nil, err
+	}
+	return c.connect(ctx)
+}
+
+func (c *Connector) connect(ctx context.Context) (*session, error) {
 	if err := c.awaitMessage(ctx); err != nil {
 		return nil, err
 	}
@@ -125,9 +155,9 @@ func (c *Connector) OpenSession(ctx context.Context, options cdc.SessionOptions)
 	if d.outageCount > 0 {
 		return nil, errOutage
 	}
-	d.endSession()
-	d.session = &session{Connector: c, ctx: ctx, history: options.History, logChanged: task.NewNotifier(), firstSequence: d.lastSequence + 1}
-	return d.session, nil
+	s := &session{Connector: c, ctx: ctx, logChanged: task.NewNotifier()}
+	d.sessions = append(d.sessions, s)
+	return s, nil
 }
 
 func (c *Connector) awaitMessage(ctx context.Context) error {
@@ -143,7 +173,7 @@ func (c *Connector) checkTables(history *cdc.History, seen *snapshot) error {
 	hasChanged := false
 	c.latest = seen
 	for _, name := range c.names {
-		f, current := c.families[name], seen.tables[name]
+		f, current := c.families[name], seen.tables[c.database.getTableName(name)]
 		if !f.isFollowed || f.revision != current.revision {
 			gaps = append(gaps, cdc.Gap{Family: name, Cause: "the family is new or was truncated"})
 			f.isFollowed = true
@@ -160,7 +190,12 @@ func (c *Connector) checkTables(history *cdc.History, seen *snapshot) error {
 }
 
 // mapping implements cdc.Mapping. A row's one key column is the whole key.
-type mapping struct{ name string }
+type mapping struct {
+	name        string
+	maxListRows int
+}
+
+func (m mapping) GetListLimits() cdc.ListLimits { return cdc.ListLimits{MaxRowCount: m.maxListRows} }
 
 func (m mapping) GetTableName() string { return m.name }
 

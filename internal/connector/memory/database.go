@@ -17,9 +17,12 @@ type Database struct {
 	OnChange func(key string, value []byte)
 	// OnRead, if set, observes the number of keys or rows of each query. Set it before any other call.
 	OnRead func(rowCount int)
+	// OnSession, if set, observes the epoch of each session that an active origin starts. Set it while no other call runs.
+	OnSession func(cdc.Epoch)
 
 	mutex  sync.Mutex // guards the fields below, and those of each Transaction
 	tables map[string]*table
+	lists  map[string]List
 	lastID cdc.TransactionID
 	// isAborted holds the subtransactions that were rolled back.
 	isAborted     map[cdc.TransactionID]bool
@@ -29,8 +32,8 @@ type Database struct {
 	// log holds the retained entries in the order of their sequences.
 	log          []logEntry
 	lastSequence cdc.Sequence
-	// session is nil unless an origin is connected.
-	session *session
+	// sessions holds those that are connected.
+	sessions []*session
 	// outageCount and streamPauseCount count the calls that have not been undone.
 	outageCount, streamPauseCount int
 }
@@ -68,7 +71,7 @@ const (
 
 // NewDatabase returns a database with an empty table for each of families.
 func NewDatabase(families ...string) *Database {
-	d := &Database{tables: map[string]*table{}, isAborted: map[cdc.TransactionID]bool{}}
+	d := &Database{tables: map[string]*table{}, lists: map[string]List{}, isAborted: map[cdc.TransactionID]bool{}}
 	for _, name := range families {
 		d.tables[name] = &table{rows: map[string][]byte{}, locks: map[string]*Transaction{}}
 	}
@@ -82,8 +85,8 @@ func (d *Database) appendEntry(t *Transaction, kind entryKind) {
 }
 
 func (d *Database) notifyStream() {
-	if d.session != nil {
-		d.session.logChanged.Notify()
+	for _, s := range d.sessions {
+		s.logChanged.Notify()
 	}
 }
 
@@ -119,27 +122,29 @@ func (d *Database) Truncate(family string) error {
 	return nil
 }
 
-// DropLog ends the session and forgets the log, which leaves no origin a position from which to resume.
+// DropLog ends the sessions and forgets the log, which leaves no origin a position from which to resume.
 func (d *Database) DropLog() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.log = nil
-	d.endSession()
+	d.endSessions(isAnySession)
 }
 
-// Disconnect ends the session.
+// Disconnect ends the sessions.
 func (d *Database) Disconnect() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.endSession()
+	d.endSessions(isAnySession)
 }
 
-func (d *Database) endSession() {
+func isAnySession(*session) bool { return true }
+
+func (d *Database) endSessions(isSelected func(*session) bool) {
 	d.notifyStream()
-	d.session = nil
+	d.sessions = slices.DeleteFunc(d.sessions, isSelected)
 }
 
-// BeginOutage ends the session, and refuses new ones until end is called.
+// BeginOutage ends the sessions, and refuses new ones until end is called.
 func (d *Database) BeginOutage() (end func()) {
 	defer d.Disconnect()
 	return d.raiseCount(&d.outageCount)

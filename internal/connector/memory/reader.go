@@ -23,6 +23,10 @@ func (r reader) ReadKeys(query cdc.KeyQuery, visit func(origin.Write)) (seen cdc
 	var rows []origin.Write
 	err := r.runStatement(func(d *Database) {
 		seen = d.takeSnapshot()
+		if list, isList := d.lists[query.Family.Name]; isList {
+			rows = d.readLists(list, query)
+			return
+		}
 		d.recordRead(len(query.Keys))
 		for _, columns := range query.Keys {
 			if value := d.tables[query.Family.Name].rows[columns[0]]; value != nil {
@@ -50,6 +54,9 @@ func (r reader) ReadPage(query cdc.PageQuery, visit func(origin.Write) bool) (la
 }
 
 func (d *Database) readPage(query cdc.PageQuery) (rows []origin.Write) {
+	if list, isList := d.lists[query.Family.Name]; isList {
+		return d.readListPage(list, query)
+	}
 	values := d.tables[query.Family.Name].rows
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		if len(rows) < query.RowCount && (query.LastKey == nil || key > query.LastKey[0]) {
@@ -82,6 +89,10 @@ type tableReader struct {
 	database *Database
 	query    cdc.PageQuery
 }
+
+func (r *tableReader) GetLastKey() []string { return r.query.LastKey }
+
+func (r *tableReader) SetLastKey(lastKey []string) { r.query.LastKey = lastKey }
 
 func (*tableReader) CountOverhead(context.Context) (int, error) { return 0, nil }
 

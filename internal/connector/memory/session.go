@@ -3,9 +3,11 @@ package memory
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/task"
 )
@@ -17,11 +19,13 @@ var (
 	errExpired      = errors.New("the write's deadline has passed")
 )
 
-// session implements cdc.Session, cdc.Writer and cdc.Exporter.
+// session implements cdc.PreparedSession, cdc.Session, cdc.Writer and cdc.Exporter.
 type session struct {
 	*Connector
-	ctx     context.Context
+	ctx context.Context
+	// history is nil until Activate.
 	history *cdc.History
+	epoch   cdc.Epoch
 	// logChanged is set when the stream may have more to do.
 	logChanged task.Notifier
 	// firstSequence precedes the session's markers.
@@ -42,11 +46,36 @@ func (s *session) runStatement(run func(*Database)) error {
 func (s *session) runIfConnected(run func(*Database)) error {
 	s.database.mutex.Lock()
 	defer s.database.mutex.Unlock()
-	if s.database.session != s {
+	if !slices.Contains(s.database.sessions, s) {
 		return errSessionEnded
 	}
 	run(s.database)
 	return nil
+}
+
+// Advance implements cdc.PreparedSession. The replicas share one log, which the active one trims.
+func (s *session) Advance(cdc.Cursor) error { return s.CheckEligible() }
+
+// CheckEligible implements cdc.PreparedSession.
+func (s *session) CheckEligible() error { return s.runIfConnected(func(*Database) {}) }
+
+// Activate implements cdc.PreparedSession.
+func (s *session) Activate(options cdc.SessionOptions) (cdc.Session, error) {
+	return s, s.runStatement(func(d *Database) {
+		s.history, s.epoch, s.firstSequence = options.History, options.Epoch, d.lastSequence+1
+		if d.OnSession != nil {
+			d.OnSession(s.epoch)
+		}
+	})
+}
+
+// Fence implements cdc.PreparedSession.
+func (s *session) Fence() error {
+	return s.runStatement(func(d *Database) {
+		d.endSessions(func(other *session) bool {
+			return other != s && other.history != nil && (other.epoch.LogID != s.epoch.LogID || other.epoch.Number <= s.epoch.Number)
+		})
+	})
 }
 
 // Resume implements cdc.Session. It leaves it to the core to notice a log that lacks the cursor.
@@ -108,11 +137,47 @@ func (*session) BeginConfirmation() cdc.Confirmation {
 func (*session) CheckAvailable() error { return nil }
 
 // Close implements cdc.Session.
-func (s *session) Close() { _ = s.runIfConnected((*Database).endSession) }
+func (s *session) Close() {
+	_ = s.runIfConnected(func(d *Database) { d.endSessions(func(other *session) bool { return other == s }) })
+}
 
 // SendWrites implements cdc.Writer.
 func (s *session) SendWrites(writes []*cdc.Write) error {
+	for len(writes) > 0 {
+		count := 1
+		for count < len(writes) && writes[count].Condition == nil {
+			count++
+		}
+		if err := s.sendStatement(writes[:count]); err != nil {
+			return err
+		}
+		writes = writes[count:]
+	}
+	return nil
+}
+
+// sendStatement applies writes, of which only the first may have a condition.
+func (s *session) sendStatement(writes []*cdc.Write) error {
+	unlockRow := func() {}
+	defer func() {
+		s.database.mutex.Lock()
+		defer s.database.mutex.Unlock()
+		unlockRow()
+	}()
+	if first := writes[0]; first.Condition != nil {
+		var state *origin.Write
+		if err := s.runStatement(func(d *Database) { state, unlockRow = d.lockRow(string(first.Key)) }); err != nil {
+			return err
+		}
+		if state == nil {
+			first.Reject(wire.WriteRefused, ErrLocked)
+		}
+		if state == nil || !first.CheckCondition(state, func(cdc.Snapshot) bool { return false }) {
+			writes = writes[1:]
+		}
+	}
 	err := s.runStatement(func(d *Database) {
+		unlockRow()
 		for _, write := range writes {
 			if err := s.applyWrite(d, write); err != nil {
 				write.Reject(wire.WriteRefused, err)

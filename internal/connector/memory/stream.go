@@ -71,6 +71,9 @@ func (s *stream) sendEntry(ctx context.Context, sink *cdc.Sink, open map[*Transa
 	for ; t.changeCount < len(entry.changes); t.changeCount++ {
 		change := &entry.changes[t.changeCount]
 		t.AddChange(s.buildChange(change), change.subtransactionID)
+		for _, invalidation := range s.database.listInvalidations(change) {
+			t.AddChange(invalidation, change.subtransactionID)
+		}
 	}
 	if entry.kind == entryChanges {
 		return sink.Suspend(t.Transaction)
@@ -130,6 +133,9 @@ func (s *stream) HandleMarker(marker *cdc.AppliedMarker) (cdc.MarkerResult, erro
 	}
 	return cdc.MarkerResult{}, nil
 }
+
+// AwaitReplicated implements cdc.Stream.
+func (*stream) AwaitReplicated(cdc.Sequence) error { return nil }
 
 // RecordContinuity implements cdc.Stream.
 func (*stream) RecordContinuity() error { return nil }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/cdc"
 )
 
@@ -28,6 +29,8 @@ type rowChange struct {
 	// value is nil for a delete.
 	value            []byte
 	subtransactionID cdc.TransactionID
+	// changesExistence is set for a delete, and if the row did not exist before the transaction.
+	changesExistence bool
 }
 
 // sessionMessage identifies a marker or a write to the session that committed it.
@@ -71,8 +74,21 @@ func (t *Transaction) setLocked(key string, value []byte) error {
 		return nil // There is no row to change or to lock.
 	}
 	target.locks[key] = t
-	t.changes = append(t.changes, rowChange{key, value, t.subtransactionID})
+	t.changes = append(t.changes, rowChange{key, value, t.subtransactionID, value == nil || target.rows[key] == nil})
 	return nil
+}
+
+// lockRow returns the state of key, which nothing changes until the first call of unlock, or nil if the row is locked. Both need the mutex.
+func (d *Database) lockRow(key string) (state *origin.Write, unlock func()) {
+	target, holder := d.getTable(key), new(Transaction)
+	if target.locks[key] == nil {
+		target.locks[key], state = holder, &origin.Write{Value: target.rows[key], IsDelete: target.rows[key] == nil}
+	}
+	return state, func() {
+		if target.locks[key] == holder {
+			delete(target.locks, key)
+		}
+	}
 }
 
 // BeginSubtransaction makes the later changes those of a new subtransaction, which rollBack undoes. They stay in the log, and keep their locks.

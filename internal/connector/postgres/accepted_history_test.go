@@ -72,7 +72,7 @@ func (f *testFleet) failOver(isRestarted bool) {
 
 // The cases are those of the table under "Restores" in docs/connectors/postgres-failover.md.
 // The origin is stopped during the events of a case, and follows the server before the next case.
-func TestDocumentedEvidenceNeedsNoConfirmation(t *testing.T) {
+func TestDocumentedContinuationNeedsNoConfirmation(t *testing.T) {
 	t.Parallel()
 	events := map[string]func(*testFleet){
 		"drop-slot": (*testFleet).dropSlot, "invalidate-slot": (*testFleet).invalidateSlot, "advance-slot": (*testFleet).advanceSlot,
@@ -89,13 +89,13 @@ func TestDocumentedEvidenceNeedsNoConfirmation(t *testing.T) {
 			f.stopOrigin()
 		},
 	}
-	for evidence, cases := range map[string][]string{
+	for condition, cases := range map[string][]string{
 		"same run":                            {"invalidate-slot", "invalidate-slot", "advance-slot", "drop-slot", "create-log", "create-log create-log", "drop-slot create-log", "create-log drop-slot", "replace-disk"},
 		"repeated transaction, then same run": {"restart", "drop-slot", "crash", "move", "create-log", "promote-with-slot", "restart create-log", "upgrade crash"},
 		"later timeline":                      {"fail-over-restarted", "drop-slot crash recover-archive", "fail-over create-log"},
 		"later timeline and commit":           {"upgrade", "fail-over", "create-log recover-archive", "drop-slot restart confirm", "fail-over", "replace-disk fail-over"},
 	} {
-		t.Run(evidence, func(t *testing.T) {
+		t.Run(condition, func(t *testing.T) {
 			f := startFleet(t, productsSchema, priceTable)
 			f.expectValue("price:{1}", "1.00")
 			for _, sequence := range cases {

@@ -11,16 +11,20 @@ import (
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/cdc"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
-const pageCount = 200
+const (
+	pageCount                       = 200
+	smallPageBytes, smallSpillBytes = 500, 32 << 10
+)
 
 // An update of all pages exceeds spillBytes.
 var pageBytes, spillBytes = selectBacklogSizes()
 
 func selectBacklogSizes() (pageBytes, spillBytes int) {
-	if isRaceDetectorEnabled {
-		return 500, 32 << 10 // Decoding the full size would outlast cdc.EvidenceTimeout.
+	if testsize.IsRaceEnabled {
+		return smallPageBytes, smallSpillBytes // Decoding the full size would outlast cdc.EvidenceTimeout.
 	}
 	return 100_000, cdc.MaxTransactionBytes
 }
@@ -151,9 +155,11 @@ func TestSkippedDeleteOfARowInTheBacklogIsNoTombstone(t *testing.T) {
 
 func TestWriteThatATriggerMakesLargeIsAcknowledged(t *testing.T) {
 	f := startFleetWithPausedBacklog(t)
+	f.setSpillBytes(smallSpillBytes) // The write is unknown unless its transaction is decoded within cdc.EvidenceTimeout.
 	f.execute(fmt.Sprintf(`CREATE FUNCTION rewrite_pages() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN UPDATE pages SET body = repeat('x', %d); RETURN NULL; END$$;
-		CREATE TRIGGER rewrite AFTER UPDATE ON products FOR EACH ROW EXECUTE FUNCTION rewrite_pages()`, pageBytes))
+		CREATE TRIGGER rewrite AFTER UPDATE ON products FOR EACH ROW EXECUTE FUNCTION rewrite_pages()`, smallPageBytes))
 	written := f.write("price:{1}", "7", frontend.StatusOK)
+	f.waitForStatus("a large transaction")
 	f.completeBacklog()
 	if read := f.expectValue("price:{1}", "7.00"); read.Version != written.Version {
 		t.Fatalf("version is %d, expected the acknowledged %d", read.Version, written.Version)

@@ -20,7 +20,8 @@ const identityFlag = 1
 type binding struct {
 	*mapping.Family
 	published *cdc.Family
-	// indexes is parallel to the family's fields, or nil if the relation lacks one of them.
+	filterBinding
+	// indexes is parallel to AllFields, or nil if the relation lacks one of them. It has -1 for a generated column that is not published.
 	indexes []int
 	// sendsAddedDefaults is false if a NULL in a tuple can stand for a default that ADD COLUMN set.
 	sendsAddedDefaults bool
@@ -62,7 +63,8 @@ func (t *bindingTable) getBindings(relationID uint32, families *cdc.Families) []
 	for _, published := range *families {
 		if family := getMapping(published); family != nil && family.Table.ID == relationID {
 			bindings = append(bindings, &binding{
-				Family: family, published: published, indexes: findTupleIndexes(family, t.relations[relationID]), sendsAddedDefaults: t.sendsAddedDefaults && len(family.Table.Members) == 1,
+				Family: family, published: published, indexes: findTupleIndexes(family, t.relations[relationID]), sendsAddedDefaults: t.sendsAddedDefaults && !family.Table.IsPartitioned(),
+				filterBinding: newFilterBinding(family, t.relations[relationID]),
 			})
 		}
 	}
@@ -71,11 +73,13 @@ func (t *bindingTable) getBindings(relationID uint32, families *cdc.Families) []
 }
 
 func findTupleIndexes(family *mapping.Family, relation *pglogrepl.RelationMessage) (indexes []int) {
-	for _, field := range family.Fields {
+	for _, field := range family.AllFields {
 		index := slices.IndexFunc(relation.Columns, func(c *pglogrepl.RelationMessageColumn) bool {
 			return c.Name == field.Name && c.DataType == field.TypeID
 		})
-		if index < 0 {
+		if field.TupleIndex < 0 {
+			index = -1
+		} else if index < 0 {
 			return nil
 		}
 		indexes = append(indexes, index)
@@ -85,20 +89,25 @@ func findTupleIndexes(family *mapping.Family, relation *pglogrepl.RelationMessag
 
 // decodeRow returns the family's part of a change of t. Either result has a nil Key if there is none, or if it belongs to another shard.
 //
-// The old tuple is absent if an update kept the replica identity. Its NULLs are no evidence: they also
+// The old tuple is absent if an update kept the replica identity. Its NULLs are unreliable: they also
 // stand for the columns outside the identity and, in some releases, for a default that ADD COLUMN set.
 func (b *binding) decodeRow(t *transaction, row *protocol.RowMessage, owner *connector) (removed, added origin.Write) {
-	addOnce(&t.evidence.bindings, b)
+	addOnce(&t.observations.bindings, b)
 	if b.indexes == nil {
 		return removed, added
 	}
+	oldMatch, newMatch := b.matchTuples(t, row)
+	row, hasUnnamedOldKey := b.dropUnnamedTuples(row)
 	hasKeys, value := b.loadTexts(row)
+	if hasUnnamedOldKey {
+		oldMatch = mapping.False // The row has not provided the new key.
+	}
 	if !hasKeys {
-		addOnce(&t.evidence.incompleteIDs, row.RelationID)
+		addOnce(&t.observations.incompleteIDs, row.RelationID)
 		return removed, added
 	}
-	b.VisitLabels(b.oldTexts, t.evidence.addLabel)
-	b.VisitLabels(b.newTexts, t.evidence.addLabel)
+	b.VisitLabels(b.oldTexts, t.observations.addLabel)
+	b.VisitLabels(b.newTexts, t.observations.addLabel)
 	keyCount := len(b.GetKeyFields())
 	isKeyRemoved := len(b.oldTexts) > 0 && (len(b.newTexts) == 0 || !areKnownEqual(b.oldTexts[:keyCount], b.newTexts[:keyCount]))
 	if len(b.newTexts) > 0 && owner.config.HasForeignShards() {
@@ -107,25 +116,75 @@ func (b *binding) decodeRow(t *transaction, row *protocol.RowMessage, owner *con
 	shard := owner.store.GetLogID().GetShard()
 	isInShard := func(texts [][]byte) bool { return shard.IsWhole() || shard.ContainsKey(b.BuildKey(texts)) }
 	if isKeyRemoved && isInShard(b.oldTexts) {
-		removed = origin.Write{Key: b.BuildKey(b.oldTexts), IsDelete: true}
+		removed = b.buildRemoval(b.oldTexts, oldMatch)
 	}
 	if len(b.newTexts) == 0 || !isInShard(b.newTexts) {
 		return removed, added
 	}
+	if newMatch == mapping.False {
+		if !isKeyRemoved {
+			added = b.buildRemoval(b.newTexts, oldMatch)
+		}
+		return removed, added
+	}
 	isUnchanged := areKnownEqual(b.oldTexts, b.newTexts) || !isKeyRemoved && value == valueOmitted && len(b.GetValueFields()) == 1
-	isWrittenKey := t.write != nil && bytes.Equal(t.write.Key, b.BuildKey(b.newTexts))
-	if last := &row.NewTuple[b.indexes[len(b.indexes)-1]]; isWrittenKey && (b.Settings.ValueColumn == "" || last.Text != nil || last.IsUnchanged || last.IsSkipped) {
-		t.write.RecordValue()
+	isUnchanged = isUnchanged && oldMatch == mapping.True && newMatch == mapping.True
+	var write *cdc.Write
+	if t.HasWrites() {
+		write = t.FindWrite(b.BuildKey(b.newTexts))
+	}
+	isWrittenKey := write != nil
+	if isWrittenKey && b.hasValue(row) {
+		write.RecordValue()
 	}
 	switch {
 	case isUnchanged && !isWrittenKey:
 		// Only a write through Lodestar gets a new version regardless.
-	case value == valueKnown:
+	case value == valueKnown && newMatch == mapping.True:
 		added = b.BuildWrite(b.newTexts)
 	default:
 		added = origin.Write{Key: b.BuildKey(b.newTexts), IsInvalidation: true}
 	}
 	return removed, added
+}
+
+// hasValue is false if the value column of the new tuple is NULL.
+func (b *binding) hasValue(row *protocol.RowMessage) bool {
+	tupleIndex := b.indexes[len(b.Fields)-1]
+	if b.Settings.ValueColumn == "" || tupleIndex < 0 {
+		return true
+	}
+	column := &row.NewTuple[tupleIndex]
+	return column.Text != nil || column.IsUnchanged || column.IsSkipped
+}
+
+// isNullAmbiguous reports whether a NULL of field in a tuple can stand for a default that ADD COLUMN set.
+func (b *binding) isNullAmbiguous(field *mapping.Field) bool {
+	return field.HasAddedDefault && !b.sendsAddedDefaults
+}
+
+// dropUnnamedTuples returns row without each tuple whose key was skipped for its size, and which no client can therefore name.
+func (b *binding) dropUnnamedTuples(row *protocol.RowMessage) (_ *protocol.RowMessage, isOldDropped bool) {
+	isNewDropped := false
+	keyFields := b.GetKeyFields()
+	for fieldIndex, tupleIndex := range b.indexes[:len(keyFields)] {
+		isOldSkipped := len(row.OldTuple) > 0 && row.OldTuple[tupleIndex].IsSkipped
+		isNewSkipped := len(row.NewTuple) > 0 && (row.NewTuple[tupleIndex].IsSkipped || isOldSkipped && row.NewTuple[tupleIndex].IsUnchanged)
+		if (isOldSkipped || isNewSkipped) && !keyFields[fieldIndex].IsPadded() {
+			isOldDropped, isNewDropped = isOldDropped || isOldSkipped, isNewDropped || isNewSkipped
+		}
+	}
+	if !isOldDropped && !isNewDropped {
+		return row, false
+	}
+	named := *row
+	if isOldDropped {
+		named.OldTuple = nil
+	}
+	if isNewDropped {
+		named.NewTuple = nil
+	}
+	return &named, isOldDropped
 }
 
 func areKnownEqual(oldTexts, newTexts [][]byte) bool {
@@ -139,7 +198,7 @@ const (
 	valueKnown valueState = iota
 	// valueOmitted: the new tuple omits an unchanged TOAST value that the old one lacks too.
 	valueOmitted
-	// valueUnconverted: a column was skipped, is in a binary format that the origin cannot convert, or its NULL may stand for a default.
+	// valueUnconverted: a column was skipped or is not published, is in a binary format that the origin cannot convert, or its NULL may stand for a default.
 	valueUnconverted
 )
 
@@ -147,9 +206,13 @@ const (
 func (b *binding) loadTexts(row *protocol.RowMessage) (hasKeys bool, value valueState) {
 	b.oldTexts, b.newTexts = b.oldTexts[:0], b.newTexts[:0]
 	hasKeys = true
-	for fieldIndex, tupleIndex := range b.indexes {
+	for fieldIndex, tupleIndex := range b.indexes[:len(b.Fields)] {
 		field, isKey := &b.Fields[fieldIndex], fieldIndex < len(b.GetKeyFields())
-		isNullAmbiguous := field.HasAddedDefault && !b.sendsAddedDefaults
+		if tupleIndex < 0 {
+			b.oldTexts, b.newTexts, value = appendNullFor(row.OldTuple, b.oldTexts), appendNullFor(row.NewTuple, b.newTexts), valueUnconverted
+			continue
+		}
+		isNullAmbiguous := b.isNullAmbiguous(field)
 		var oldText []byte
 		if len(row.OldTuple) > 0 {
 			old := &row.OldTuple[tupleIndex]
@@ -172,6 +235,14 @@ func (b *binding) loadTexts(row *protocol.RowMessage) (hasKeys bool, value value
 		value = max(value, state)
 	}
 	return hasKeys, value
+}
+
+// appendNullFor appends nil to texts, unless the change has no such tuple.
+func appendNullFor(tuple []protocol.TupleColumn, texts [][]byte) [][]byte {
+	if len(tuple) == 0 {
+		return texts
+	}
+	return append(texts, nil)
 }
 
 func getNewText(c *protocol.TupleColumn, field *mapping.Field, oldText []byte) ([]byte, valueState) {

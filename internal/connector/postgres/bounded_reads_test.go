@@ -56,25 +56,34 @@ func (f *testFleet) countRowsRead(catalog *catalogReader, hasDeadRows bool, run 
 func TestReadsOfEveryTableShapeStayWithinTheirPermits(t *testing.T) {
 	var schema string
 	var tables []config.PostgresTable
-	for _, shape := range postgrestest.TableShapes {
+	for _, shape := range postgrestest.AllTableShapes {
 		schema += shape.BuildSchema(600)
-		tables = append(tables, config.PostgresTable{Keys: shape.GetKeyTemplate(), Table: shape.Name, ValueColumn: "quantity"})
+		tables = append(tables, config.PostgresTable{Keys: shape.GetKeyTemplate(), Table: shape.Name, ValueColumn: "quantity", Where: shape.Where})
 	}
 	f := newFleet(t, schema, "autovacuum = off", "enable_indexscan = off", "enable_partition_pruning = off", "random_page_cost = 1000",
 		"parallel_setup_cost = 0", "parallel_tuple_cost = 0", "min_parallel_table_scan_size = 0", "min_parallel_index_scan_size = 0").start(tables...)
 	catalog := f.openRowReader()
-	for _, shape := range postgrestest.TableShapes {
+	for _, shape := range postgrestest.AllTableShapes {
 		family := f.awaitFamily(shape.Name)
+		// rowSettings replaces the server's cost, as a partial index needs. No other plan may depend on that, because a tablespace can override it.
+		f.executeOn(catalog.conn, "SET random_page_cost = 1000")
+		if family.SharesKeys() {
+			f.executeOn(catalog.conn, "RESET random_page_cost")
+		}
 		var expected map[string]string
 		f.requireNoError(json.Unmarshal([]byte(f.execute(shape.BuildContentQuery())), &expected))
-		found, keys := map[string]string{}, [][]string{}
+		found, keys, excludedCount := map[string]string{}, [][]string{}, 0
 		expectReadsAtMost := func(kind string, permitCount int, query mapping.Statement) (rowCount int) {
 			readCount := f.countRowsRead(catalog, shape.HasDeadRows(), func() {
 				f.requireNoError(catalog.queryRows(t.Context(), family, query, func(texts [][]byte) {
 					state := family.BuildWrite(texts)
 					key, err := family.ParseKey(state.Key)
 					f.requireNoError(err)
-					found[string(state.Key)], keys = string(state.Value), append(keys, key)
+					if keys = append(keys, key); family.IsExcluded(texts) {
+						excludedCount++
+					} else {
+						found[string(state.Key)] = string(state.Value)
+					}
 					rowCount++
 				}))
 			})
@@ -93,7 +102,7 @@ func TestReadsOfEveryTableShapeStayWithinTheirPermits(t *testing.T) {
 				break
 			}
 		}
-		if len(keys) != len(expected) || !maps.Equal(found, expected) {
+		if len(keys)-excludedCount != len(expected) || !maps.Equal(found, expected) {
 			t.Fatalf("the pages of %s have %d rows of %d keys, expected the table's %d", shape.Name, len(keys), len(found), len(expected))
 		}
 		scanned := slices.Clone(keys)
@@ -101,6 +110,9 @@ func TestReadsOfEveryTableShapeStayWithinTheirPermits(t *testing.T) {
 			if rowCount := expectReadsAtMost("lookup", len(batch), family.BuildLookup(batch)); rowCount != len(batch) {
 				t.Errorf("a lookup of %s has %d rows, expected %d", shape.Name, rowCount, len(batch))
 			}
+		}
+		if rowCount := expectReadsAtMost("pruned lookup", 5, family.BuildPrunedLookup(scanned[:5], 0)); rowCount != 5 {
+			t.Errorf("a pruned lookup of %s has %d rows, expected 5", shape.Name, rowCount)
 		}
 		for column := range scanned[0] {
 			missing := slices.Clone(scanned[0])
@@ -135,6 +147,7 @@ func (f *testFleet) expectNoReadWithoutTheIndex(family *mapping.Family) {
 }
 
 func TestQueryReadsNoRowAfterTheKeyLosesItsIndex(t *testing.T) {
+	t.Parallel()
 	for _, statement := range []string{
 		"ALTER TABLE products DROP CONSTRAINT products_pkey",
 		"ALTER TABLE products RENAME id TO former_id; ALTER TABLE products ADD id bigint",
@@ -151,6 +164,7 @@ func TestQueryReadsNoRowAfterTheKeyLosesItsIndex(t *testing.T) {
 
 // An index that is built over a chain of updated rows is unusable until the older transactions have ended.
 func TestQueryReadsNoRowWhileThePlannerIgnoresTheIndex(t *testing.T) {
+	t.Parallel()
 	const partitioning = " PARTITION BY LIST (id); CREATE TABLE other_products PARTITION OF products DEFAULT"
 	for name, suffix := range map[string]string{"table": "", "partition": partitioning} {
 		t.Run(name, func(t *testing.T) {
@@ -216,6 +230,7 @@ func TestPageGathersItsOverheadWhileMissesAreQueued(t *testing.T) {
 }
 
 func TestScanCoversPartitionsThatChangeDuringIt(t *testing.T) {
+	t.Parallel()
 	for _, statement := range []string{
 		"CREATE TABLE items_3 PARTITION OF items FOR VALUES IN (3); INSERT INTO items SELECT generate_series(1, 20), 3, 7",
 		"CREATE TABLE items_3 (LIKE items INCLUDING ALL); INSERT INTO items_3 SELECT generate_series(1, 20), 3, 7; ALTER TABLE items ATTACH PARTITION items_3 FOR VALUES IN (3)",

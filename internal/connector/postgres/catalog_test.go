@@ -107,7 +107,7 @@ func TestDroppedColumnBesideUpdatesIsNoGap(t *testing.T) {
 }
 
 // The old tuple has the changed identity column, and NULL for the value.
-func TestNullInAnOldTupleIsNoEvidence(t *testing.T) {
+func TestNullInAnOldTupleIsUnreliable(t *testing.T) {
 	f := startFleet(t, "CREATE TABLE items (id int UNIQUE, shelf int, value text, PRIMARY KEY (id, shelf)); INSERT INTO items VALUES (1, 1, 'first')", itemTable)
 	f.expectValue("item:1", "first")
 	f.execute("UPDATE items SET shelf = 2, value = NULL")

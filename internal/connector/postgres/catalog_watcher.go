@@ -23,7 +23,7 @@ SELECT string_agg(transactionid::text, ',' ORDER BY age(transactionid) DESC) FRO
 
 // gap is an event that may have changed a family's keys without a decoded change (I7).
 type gap struct {
-	family *tracker
+	family *tableTracker
 	scope  gapScope
 	cause  string
 }
@@ -95,7 +95,7 @@ func (w *catalogWatcher) checkCatalogs() error {
 		}
 		hasChanged = hasChanged || t.family != previous
 	}
-	w.families.trackers = slices.DeleteFunc(w.families.trackers, func(t *tracker) bool {
+	w.families.trackers = slices.DeleteFunc(w.families.trackers, func(t *tableTracker) bool {
 		isRemoved := !slices.ContainsFunc(families, func(settings config.PostgresTable) bool { return settings.GetFamily() == t.name })
 		hasChanged = hasChanged || isRemoved
 		return isRemoved
@@ -111,7 +111,7 @@ func (w *catalogWatcher) checkTransactions(transactions []*cdc.Transaction) erro
 	var gaps []gap
 	families := w.history.GetFamilies()
 	for _, t := range transactions {
-		gaps = t.Details.(*rowEvidence).appendGaps(gaps, transactionID(t.ID), w.families.trackers, &w.latest.snapshot, families)
+		gaps = t.Details.(*rowObservations).appendGaps(gaps, transactionID(t.ID), w.families.trackers, &w.latest.snapshot, families)
 	}
 	if len(gaps) == 0 {
 		return nil
@@ -159,7 +159,7 @@ func (w *catalogWatcher) advanceFamilies(m *cdc.AppliedMarker, streamLSN pglogre
 
 // listWriters runs after the decoder has got the family's definition. Any change that was
 // decoded without it is thus from a transaction that has ended, or that is listed.
-func (w *catalogWatcher) listWriters(t *tracker, m *cdc.AppliedMarker) error {
+func (w *catalogWatcher) listWriters(t *tableTracker, m *cdc.AppliedMarker) error {
 	tableIDs := "{}"
 	if t.scope == scopeTable {
 		tableIDs = mapping.FormatNumbers(t.table.ListMemberIDs())

@@ -10,6 +10,7 @@ import (
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func TestVersionsRiseThroughEveryKindOfChange(t *testing.T) {
@@ -179,7 +180,7 @@ func TestEachRowHasOneKey(t *testing.T) {
 
 func TestMillionRowTransaction(t *testing.T) {
 	rowCount := 1_000_000
-	if testing.Short() || isRaceDetectorEnabled {
+	if testing.Short() || testsize.IsRaceEnabled {
 		rowCount = 150_000 // It still spills.
 	}
 	f := startFleet(t, productsSchema, priceTable)

@@ -17,8 +17,12 @@ import (
 func TestConformance(t *testing.T) {
 	t.Parallel()
 	cdctest.RunChecks(t, func(t *testing.T) cdctest.Database {
-		f := newFleet(t, "CREATE TABLE price (id int PRIMARY KEY, value text); CREATE TABLE stock (LIKE price INCLUDING ALL)")
-		for _, family := range cdctest.Families {
+		f := newFleet(t, "CREATE TABLE price (id int PRIMARY KEY, value text); CREATE TABLE stock (LIKE price INCLUDING ALL);"+fmt.Sprintf(`
+			CREATE TABLE offer (LIKE price INCLUDING ALL, parent int NOT NULL, CONSTRAINT siblings UNIQUE (parent, id));
+			CREATE FUNCTION set_parent() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.parent := NEW.id / %d; RETURN NEW; END';
+			CREATE TRIGGER set_parent BEFORE INSERT ON offer FOR EACH ROW EXECUTE FUNCTION set_parent()`, cdctest.IDsPerList))
+		f.config.Tables = []config.PostgresTable{{Keys: "offers:{<parent>}", Table: "offer", List: "offer:{<id>}", MaxRows: cdctest.MaxListRows}}
+		for _, family := range append([]string{cdctest.ChildFamily}, cdctest.Families...) {
 			f.config.Tables = append(f.config.Tables, config.PostgresTable{Keys: family + ":{<id>}", Table: family, ValueColumn: "value", Writes: config.WritesAll})
 		}
 		f.setUpDatabase()
@@ -54,6 +58,10 @@ func (d conformanceDatabase) RemoveRows(family string) error {
 func (d conformanceDatabase) Disconnect() error {
 	d.fleet.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name LIKE 'lodestar%'")
 	return nil
+}
+
+func (d conformanceDatabase) PauseStreams() func() {
+	return d.fleet.pauseBackend("backend_type = 'walsender'")
 }
 
 func (d conformanceDatabase) DropPosition() error {

@@ -32,6 +32,7 @@ const (
 	codeUniqueViolation       = "23505"
 	classInvalidAuthorization = "28"
 	codeInsufficientPrivilege = "42501"
+	codeUndefinedObject       = "42704"
 	codeUndefinedFunction     = "42883"
 	codeTooManyConnections    = "53300"
 	codeSlotInvalidated       = "55000"
@@ -52,7 +53,7 @@ var sessionSettings = map[string]string{
 // They read tables and catalogs by index whatever their statistics say, because a permit pays for one row.
 var querySettings = mergeSettings(map[string]string{
 	"search_path": "pg_catalog, pg_temp", "row_security": "off", "default_transaction_isolation": "read committed",
-	"enable_seqscan": "off", "enable_bitmapscan": "off", "enable_indexscan": "on", "enable_partition_pruning": "on", "max_parallel_workers_per_gather": "0",
+	"enable_seqscan": "off", "enable_bitmapscan": "off", "enable_indexscan": "on", "enable_tidscan": "on", "enable_partition_pruning": "on", "max_parallel_workers_per_gather": "0",
 }, mapping.OutputSettings)
 
 // ignoredParameters are those of libpq that pgconn lacks, and that change neither the server nor the security of a connection.

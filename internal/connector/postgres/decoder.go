@@ -15,10 +15,8 @@ import (
 // transaction is a transaction that the decoder has open, or that is queued.
 type transaction struct {
 	*cdc.Transaction
-	evidence rowEvidence
-	isMarker bool
-	// write is nil unless the transaction is a write that the session waits for.
-	write *cdc.Write
+	observations rowObservations
+	isMarker     bool
 }
 
 // decoder turns the messages of one stream into transactions.
@@ -50,7 +48,7 @@ func newDecoder(s *session, sink *cdc.Sink) *decoder {
 
 func (d *decoder) beginTransaction(id transactionID) *transaction {
 	t := &transaction{Transaction: d.sink.BeginTransaction(cdc.TransactionID(id))}
-	t.Details = &t.evidence
+	t.Details = &t.observations
 	return t
 }
 
@@ -74,7 +72,7 @@ func (d *decoder) handleMessage(ctx context.Context, data []byte) error {
 		d.bindings.setRelation(d.described)
 	case *pglogrepl.TruncateMessageV2:
 		for _, id := range message.RelationIDs {
-			addOnce(&d.current.evidence.incompleteIDs, id)
+			addOnce(&d.current.observations.incompleteIDs, id)
 		}
 	case *pglogrepl.LogicalDecodingMessageV2:
 		if message.Transactional && message.Prefix == d.session.token {
@@ -94,12 +92,16 @@ func (d *decoder) handleMessage(ctx context.Context, data []byte) error {
 	return err
 }
 
+func (d *decoder) restoreRelation(relation *pglogrepl.RelationMessage) {
+	d.bindings.setRelation(relation)
+}
+
 // addRow adds the change in d.row to the current transaction.
 func (d *decoder) addRow() error {
 	t := d.current
 	// A change names only the root, but follows the description of the table that holds the row.
 	if d.described != nil {
-		t.evidence.sources = append(t.evidence.sources, rowSource{d.described, d.row.RelationID})
+		t.observations.sources = append(t.observations.sources, rowSource{d.described, d.row.RelationID})
 		d.described = nil
 	}
 	if t.IsRepeated() {
@@ -110,7 +112,11 @@ func (d *decoder) addRow() error {
 		if d.unprintable != nil && d.unprintable.transactionID == transactionID(t.ID) {
 			_ = d.session.decodeFailures.RecordFailure(bound.published, &cdc.QueryError{Err: d.unprintable, Retention: unprintableRetention}) // Only the status shows it.
 		}
-		removed, added := bound.decodeRow(t, &d.row, d.session.connector)
+		decodeRow := (*binding).decodeRow
+		if bound.IsList() {
+			decodeRow = (*binding).decodeListRow
+		}
+		removed, added := decodeRow(bound, t, &d.row, d.session.connector)
 		t.AddFamily(bound.published.Name)
 		t.AddChange(removed, cdc.TransactionID(d.row.SubtransactionID))
 		t.AddChange(added, cdc.TransactionID(d.row.SubtransactionID))
@@ -125,27 +131,33 @@ func (d *decoder) setPosition(commitLSN pglogrepl.LSN, commitTime time.Time) err
 
 func (d *decoder) commitTransaction(ctx context.Context) error {
 	t := d.current
-	if d.current = nil; !t.isMarker && t.write == nil && t.evidence.isEmpty() {
+	if d.current = nil; !t.isMarker && !t.HasWrites() && t.observations.isEmpty() {
 		d.sink.Abort(t.Transaction)
 		return nil
 	}
 	return d.sink.Commit(ctx, t.Transaction)
 }
 
-// handleOwnMessage takes "marker ID" or "write ID EXISTED", to which a delete adds its snapshot and whether it has no effect.
+// handleOwnMessage takes "marker ID", "batch ID..." or "write ID EXISTED", to which a delete adds its snapshot and whether it has no effect.
 func (d *decoder) handleOwnMessage(fields []string) error {
 	t := d.current
 	id, err := strconv.ParseUint(fields[1], 10, 64)
 	if t.isMarker = fields[0] == "marker"; t.isMarker {
 		t.SetMarker(id)
-	} else if t.write = t.SetWrite(id); t.write != nil {
+	} else if fields[0] == "batch" {
+		ids := make([]uint64, len(fields)-1)
+		for index := 0; index < len(ids) && err == nil; index++ {
+			ids[index], err = strconv.ParseUint(fields[index+1], 10, 64)
+		}
+		t.BeginBatchStatement(ids)
+	} else if write := t.SetWrite(id); write != nil {
 		prior := cdc.PriorState{Existed: fields[2] == "t"}
-		if t.write.IsDelete {
+		if write.IsDelete {
 			var snapshot transactionSnapshot
 			snapshot, err = parseSnapshot(fields[3])
 			prior.Snapshot, prior.HasNoEffect = &snapshot, fields[4] == "t"
 		}
-		t.write.SetPriorState(prior)
+		write.SetPriorState(prior)
 	}
 	return err
 }

@@ -13,7 +13,7 @@ type dialStartError struct{ startedAt time.Time }
 
 func (e dialStartError) Error() string { return "the dial started at " + e.startedAt.String() }
 
-func TestSlowServerGetsNoBacklogOfDials(t *testing.T) {
+func TestSlowServerGetsNoQueueOfDials(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var history dialHistory
 		release := make(chan struct{})

@@ -22,11 +22,13 @@ const (
 )
 
 // identityQuery reads the timeline from the control file, in which a promotion records it before the server takes writes.
+// The next checkpoint moves it to another field. The order of the select list ensures that no primary shows an earlier timeline, even during either event.
 const identityQuery = `
-SELECT s.system_identifier AS systemID, greatest(c.timeline_id, r.min_recovery_end_timeline) AS timeline,
-	(extract(epoch FROM pg_postmaster_start_time()) * 1000000)::int8 AS startUnixMicro, NOT ` + readOnlyCondition + ` AS isWritable,
+SELECT pg_is_in_recovery() AS isStandby, NOT ` + readOnlyCondition + ` AS isWritable,
+	greatest((pg_control_recovery()).min_recovery_end_timeline, (pg_control_checkpoint()).timeline_id) AS timeline,
+	system_identifier AS systemID, (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::int8 AS startUnixMicro,
 	(extract(epoch FROM pg_last_xact_replay_timestamp()) * 1000000)::int8 AS replayedUnixMicro, (extract(epoch FROM now()) * 1000000)::int8 AS nowUnixMicro
-FROM pg_control_system() s, pg_control_checkpoint() c, pg_control_recovery() r`
+FROM pg_control_system()`
 
 const publicationCommentQuery = "SELECT obj_description(oid, 'pg_publication') FROM pg_publication WHERE pubname = $1"
 

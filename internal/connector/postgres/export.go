@@ -32,9 +32,12 @@ func (s *session) OpenExport(ctx context.Context, server string, start cdc.Seque
 			return nil, err
 		}
 		e.connections = append(e.connections, conn)
+		if err := s.labelConnection(ctx, conn); err != nil {
+			return nil, err
+		}
 		return newCatalogReader(ctx, conn, s.searchPath, s.config.GetSlot())
 	}
-	e.primary, err = addConnection(connectToPrimary(ctx, s.config, exportApplicationName, rowSettings))
+	e.primary, err = addConnection(connectToPrimary(ctx, s.config, s.getExportName(), rowSettings))
 	if err == nil && server == host.ServerStandby {
 		e.standby, err = addConnection(s.connectToStandby(ctx, pglogrepl.LSN(start)))
 	}
@@ -48,7 +51,7 @@ func (s *session) OpenExport(ctx context.Context, server string, start cdc.Seque
 // OpenTable implements cdc.ExportReader.
 func (e *exportReader) OpenTable(family *cdc.Family) cdc.TableReader {
 	f := getMapping(family)
-	return &tableReader{connector: e.connector, family: f, pages: newPageReader(f, e.primary, e.standby)}
+	return &tableReader{connector: e.connector, family: f, pageReader: newPageReader(f, e.primary, e.standby)}
 }
 
 // CheckSession implements cdc.ExportReader. A restart of the server would have ended the connection.
@@ -67,18 +70,18 @@ func (e *exportReader) Close() {
 type tableReader struct {
 	connector *connector
 	family    *mapping.Family
-	pages     pageReader
+	pageReader
 }
 
 // CountOverhead implements cdc.TableReader.
 func (r *tableReader) CountOverhead(ctx context.Context) (int, error) {
-	overhead, err := r.pages.countOverhead(ctx)
+	overhead, err := r.countOverhead(ctx)
 	return overhead, classifyError(r.family, err)
 }
 
 // ReadPage implements cdc.TableReader.
 func (r *tableReader) ReadPage(ctx context.Context, rowCount int, visit func(origin.Write)) (isLast bool, _ error) {
-	isLast, err := r.pages.readPage(ctx, rowCount, func(texts [][]byte) {
+	isLast, err := r.readPage(ctx, rowCount, func(texts [][]byte) {
 		state := r.family.BuildWrite(texts)
 		r.connector.checkRowPlacement(r.family, state.Key)
 		visit(state)

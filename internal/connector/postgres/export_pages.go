@@ -12,12 +12,15 @@ type pageReader interface {
 	countOverhead(ctx context.Context) (int, error)
 	// readPage runs one query of at most rowCount rows. After an error, the next call repeats those rows.
 	readPage(ctx context.Context, rowCount int, visit func(texts [][]byte)) (isLast bool, _ error)
+	// GetLastKey and SetLastKey are those of cdc.TableReader.
+	GetLastKey() []string
+	SetLastKey(lastKey []string)
 }
 
-// newPageReader takes nil for standby to read only the primary.
+// newPageReader takes nil for standby to read only the primary. So does a list family, whose rows are no larger than their digests.
 func newPageReader(family *mapping.Family, primary, standby *catalogReader) pageReader {
 	pages := &primaryPages{family: family, primary: primary}
-	if standby == nil {
+	if standby == nil || family.IsList() {
 		return pages
 	}
 	return &standbyPages{primaryPages: pages, standby: standby}
@@ -29,6 +32,12 @@ type primaryPages struct {
 	// lastKey holds the key columns of the last row that was read, or nil.
 	lastKey []string
 }
+
+// GetLastKey implements pageReader.
+func (p *primaryPages) GetLastKey() []string { return p.lastKey }
+
+// SetLastKey implements pageReader.
+func (p *primaryPages) SetLastKey(lastKey []string) { p.lastKey = lastKey }
 
 // countOverhead implements pageReader.
 func (p *primaryPages) countOverhead(ctx context.Context) (int, error) {

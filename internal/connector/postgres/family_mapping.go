@@ -19,7 +19,7 @@ func getMapping(family *cdc.Family) *mapping.Family {
 func (m familyMapping) GetTableName() string { return m.TableName }
 
 // MayRepeatValues implements cdc.Mapping. Without the old row, a change of other columns looks like one of the key.
-func (m familyMapping) MayRepeatValues() bool { return !m.CoversRow() }
+func (m familyMapping) MayRepeatValues() bool { return !m.CoversRow() && !m.IsList() }
 
 // HasSameTarget implements cdc.Mapping.
 func (m familyMapping) HasSameTarget(earlier cdc.Mapping) bool {

@@ -23,7 +23,7 @@ func TestFilterAnswersOnlyForTheMappingsOfItsExport(t *testing.T) {
 func TestExportAfterAGapHasAnExistenceFilter(t *testing.T) {
 	f := startFleet(t, productsSchema+";"+partitionedSchema, priceTable, itemTable)
 	f.expectValue("price:{1}", "1.00")
-	f.execute("CLUSTER products USING products_pkey")
+	f.execute("ALTER TABLE products ALTER price TYPE numeric(10, 2) USING price + 0")
 	f.expectValue("price:{200}", absent)
 	f.expectValue("item:2", absent)
 	f.expectGapCount(1)

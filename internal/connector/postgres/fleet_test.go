@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -34,6 +33,7 @@ import (
 	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/rowstore"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 const (
@@ -53,8 +53,6 @@ var (
 	allColumns   = []string{"*"}
 
 	logAddress, originAddress, admissionAddress = newAddress("log"), newAddress("origin"), newAddress("admission")
-	// fleetSlots bounds the servers and fleets that run at once. On fewer than 6 cores, -parallel does.
-	fleetSlots = make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/2, 6), 8))
 )
 
 func newAddress(name string) rpc.Address { return rpc.Address{Region: "r0", HostPort: name + ":1"} }
@@ -65,7 +63,11 @@ type testFleet struct {
 	server *postgrestest.Server
 	config *config.Postgres
 	budget int
-	disk   *vfs.MemFS
+	// replicaCount is 0 for a single origin.
+	replicaCount int
+	// rewarms is off by default, because tests count the origin's queries.
+	rewarms bool
+	disk    *vfs.MemFS
 	// originDisk, unless nil, wraps disk for the origin.
 	originDisk vfs.FS
 	// listeners maps each address to the loopback address that serves it.
@@ -90,8 +92,6 @@ func newFleet(t *testing.T, schema string, settings ...string) *testFleet {
 
 func newFleetAtLeast(t *testing.T, minVersion int, schema string, settings ...string) *testFleet {
 	t.Parallel()
-	fleetSlots <- struct{}{}
-	t.Cleanup(func() { <-fleetSlots })
 	f := &testFleet{T: t, server: postgrestest.StartAtLeastForTest(t, minVersion, settings...), budget: 10_000, disk: vfs.NewMem(), lastResults: map[string]frontend.Result{}}
 	f.config = &config.Postgres{URL: f.server.GetURL()}
 	f.execute(schema)
@@ -135,7 +135,7 @@ func (f *testFleet) start(tables ...config.PostgresTable) *testFleet {
 	f.startOrigin()
 	f.startRole(admissionAddress, func(loop *rpc.Loop, logger *slog.Logger) (handler rpc.Handler, _ func(), err error) {
 		loop.Do(func() {
-			handler, err = admission.NewServer(loop, admission.Options{Origin: originAddress, ServerCount: 1, Logger: logger, Registerer: prometheus.NewRegistry()})
+			handler, err = admission.NewServer(loop, admission.Options{Origins: f.listOriginAddresses(), Servers: make([]rpc.Address, 1), Logger: logger, Registerer: prometheus.NewRegistry()})
 		})
 		return handler, func() {}, err
 	})
@@ -172,33 +172,42 @@ func (f *testFleet) startRole(address rpc.Address, create func(*rpc.Loop, *slog.
 }
 
 func (f *testFleet) startOrigin() {
-	f.stopOrigin = f.startRole(originAddress, func(loop *rpc.Loop, logger *slog.Logger) (rpc.Handler, func(), error) {
-		started, err := Start(loop, host.Options{
-			Options: origin.Options{Logs: []rpc.Address{logAddress}, Budget: f.budget, OnFatal: f.reportFatal, Logger: logger, Registerer: prometheus.NewRegistry()},
-			FS:      cmp.Or[vfs.FS](f.originDisk, f.disk), Directory: "/origin", InlineLimit: 4 << 10, StartedAt: time.Now(),
+	r := f.startReplica(0)
+	f.origin, f.backend, f.connector, f.stopOrigin = r.Origin, r.GetBackend(), r.connector, r.stop
+}
+
+func (f *testFleet) startReplica(index int) *testReplica {
+	r, name := new(testReplica), getReplicaName(index)
+	r.stop = f.startRole(newAddress(name), func(loop *rpc.Loop, logger *slog.Logger) (_ rpc.Handler, _ func(), err error) {
+		r.Origin, err = Start(loop, host.Options{
+			Options: origin.Options{
+				Address: newAddress(name).HostPort, Replicas: f.listReplicas(), ReplicaIndex: index, LockID: uint64(index + 1),
+				Logs: []rpc.Address{logAddress}, Budget: f.budget, OnFatal: f.reportFatal, Logger: logger, Registerer: prometheus.NewRegistry(),
+			},
+			FS: cmp.Or[vfs.FS](f.originDisk, f.disk), Directory: "/" + name, InlineLimit: 4 << 10, GetWallTime: time.Now,
 		}, new(*f.config))
-		if err != nil {
-			return nil, nil, err
-		}
-		f.origin, f.backend, f.connector = started, started.GetBackend(), started.connector
-		return started, func() {
-			if err := started.Close(); err != nil {
+		return r.Origin, func() {
+			if err := r.Close(); err != nil {
 				f.Error(err)
 			}
-		}, nil
+		}, err
 	})
+	return r
 }
 
 func (f *testFleet) startNode() {
 	plan, err := cache.PlanMemory(256 << 20)
 	f.requireNoError(err)
+	if !f.rewarms {
+		plan.MaxRewarmCount = 0
+	}
 	address := newAddress("cache")
 	f.stopNode = f.startRole(address, func(loop *rpc.Loop, logger *slog.Logger) (_ rpc.Handler, _ func(), err error) {
 		var node *cache.Node
 		loop.Do(func() {
 			node, err = cache.New(loop, cache.Options{
 				Member: wire.Member{Name: "cache", Region: address.Region, RPCAddr: address.HostPort}, PartitionCount: testPartitionCount,
-				Origin: originAddress, Logs: []rpc.Address{logAddress}, Admissions: []rpc.Address{admissionAddress},
+				Origins: f.listOriginAddresses(), Logs: []rpc.Address{logAddress}, Admissions: []rpc.Address{admissionAddress},
 				// The timeout lets a write finish on a busy machine.
 				Memory: plan, RequestTimeout: 5 * time.Second, TransferRate: 64 << 20, FS: f.disk, DataDirectory: "/cache",
 				Logger: logger, Registerer: prometheus.NewRegistry(), OnFatal: f.reportFatal,
@@ -212,9 +221,13 @@ func (f *testFleet) startNode() {
 
 func (f *testFleet) waitUntil(description string, condition func() bool) {
 	f.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(10 * time.Millisecond) {
+	timeout := testTimeout
+	if testsize.IsRaceEnabled {
+		timeout *= 3 // A large transaction then takes over 40 s.
+	}
+	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			f.Fatalf("not within %v: %s", testTimeout, description)
+			f.Fatalf("not within %v: %s", timeout, description)
 		}
 	}
 }

@@ -71,6 +71,7 @@ func (f *testFleet) replaceOriginDisk(server *postgrestest.Server) {
 
 // The other server stands for a former primary whose slot was dropped, and of which the lineage has no record.
 func TestServerWithoutASlotNeedsAConfirmation(t *testing.T) {
+	t.Parallel()
 	replaceDisk := func(f *testFleet) { f.replaceOriginDisk(f.server) }
 	for name, test := range map[string]struct {
 		startOther func(*testFleet) *postgrestest.Server
@@ -85,7 +86,7 @@ func TestServerWithoutASlotNeedsAConfirmation(t *testing.T) {
 			f := startFleet(t, productsSchema, priceTable)
 			f.expectValue("price:{1}", "1.00")
 			other := test.startOther(f)
-			_, _ = f.origin.WithdrawStandby(defaultStandbyName) // Only the promoted one was a standby.
+			f.withdrawUnlisted(defaultStandbyName) // Only the promoted one was a standby.
 			f.execute("UPDATE products SET price = 7 WHERE id = 1")
 			f.expectValue("price:{1}", "7.00")
 			test.stopOrigin(f)
@@ -120,6 +121,7 @@ func TestFailoversAfterALostDiskNeedNoConfirmation(t *testing.T) {
 	f.expectValue("price:{1}", "2.00")
 	for range 2 {
 		f.server = f.startPromotedStandby()
+		f.withdrawUnlisted(defaultStandbyName)
 		f.restartOriginAt(f.server)
 		f.expectValue("price:{1}", f.execute("UPDATE products SET price = price + 1 WHERE id = 1 RETURNING price"))
 	}

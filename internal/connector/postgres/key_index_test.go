@@ -26,7 +26,7 @@ type planNode struct {
 }
 
 func (n *planNode) countReadRows() (count float64) {
-	if n.Relation != "" && n.Relation != "pg_index" {
+	if n.Relation != "" && n.Relation != "pg_index" && n.Relation != "pg_inherits" {
 		count = n.LoopCount * (n.RowCount + n.FilterCount + n.RecheckCount)
 	}
 	for _, child := range n.Plans {

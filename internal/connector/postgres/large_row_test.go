@@ -26,6 +26,7 @@ func (f *testFleet) expectTooLarge(key string) {
 }
 
 func TestLargeColumnAffectsOnlyItsOwnKey(t *testing.T) {
+	t.Parallel()
 	large := fmt.Sprintf("repeat('x', %d)", mapping.MaxRowBytes+1)
 	for name, test := range map[string]struct{ schema, prefix string }{
 		"default identity": {},
@@ -49,6 +50,30 @@ func TestLargeColumnAffectsOnlyItsOwnKey(t *testing.T) {
 			f.execute("UPDATE pages SET body = 'third' WHERE id = 3")
 			f.expectValue("body:3", "third")
 			f.expectCached("body:2")
+			f.expectGapCount(0)
+		})
+	}
+}
+
+func TestLargeRowWithALongKeyCausesNoGap(t *testing.T) {
+	t.Parallel()
+	large, longKey := fmt.Sprintf("repeat('x', %d)", mapping.MaxRowBytes-1000), "repeat('k', 5000)"
+	for _, identity := range []string{"DEFAULT", "FULL"} {
+		t.Run(identity, func(t *testing.T) {
+			f := startFleet(t, "CREATE TABLE pages (body text, id text PRIMARY KEY, price int); INSERT INTO pages VALUES ('', 'short', 1); ALTER TABLE pages REPLICA IDENTITY "+identity,
+				config.PostgresTable{Keys: "price:<id>", Table: "pages", ValueColumn: "price"}, config.PostgresTable{Keys: "body:<id>", Table: "pages", ValueColumn: "body"})
+			f.expectValue("price:short", "1")
+			f.execute("INSERT INTO pages VALUES (" + large + ", " + longKey + ", 3); UPDATE pages SET price = 4 WHERE price = 3; UPDATE pages SET price = 2 WHERE id = 'short'")
+			f.expectValue("price:short", "2")
+			f.expectValue("price:named", absent)
+			f.expectValue("body:named", absent)
+			f.execute("UPDATE pages SET id = 'named' WHERE price = 4")
+			f.expectValue("price:named", "4")
+			f.expectTooLarge("body:named")
+			f.execute("UPDATE pages SET id = " + longKey + ", body = " + large + " WHERE price = 4")
+			f.expectValue("price:named", absent)
+			f.execute("DELETE FROM pages WHERE price = 4; UPDATE pages SET price = 5")
+			f.expectValue("price:short", "5")
 			f.expectGapCount(0)
 		})
 	}

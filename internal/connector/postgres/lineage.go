@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	lineageFormatVersion = 5
+	lineageFormatVersion = 6
 	// replacedSystemTimeline is the floor of a system that the origin has left for another.
 	replacedSystemTimeline = math.MaxUint32
 	// confirmationRestored starts the comment by which an operator confirms that a server has the current history.
@@ -73,7 +73,9 @@ func (l *lineage) Code(c *wire.Codec) {
 	wire.Int(c, &l.maxReplayedUnixMicro)
 	codeServerIdentity(c, &l.probed)
 	l.formerAnchor.Code(c)
-	if version >= 5 {
+	if version == 5 {
+		decodeNamedStandbys(c, &l.standbys)
+	} else if version > 5 {
 		codeStandbySet(c, &l.standbys)
 	}
 }
@@ -140,6 +142,9 @@ func (l *lineage) recordTimelines(results ...probeResult) {
 func (l *lineage) recordFollowed(server *probeResult) {
 	if l.followed != (serverIdentity{}) && l.followed.SystemID != server.SystemID {
 		l.setFloor(l.followed.SystemID, replacedSystemTimeline)
+	}
+	if l.followed != server.serverIdentity {
+		l.standbys.awaitFormerPrimary(l.followed)
 	}
 	l.followed = server.serverIdentity
 	l.acceptServer(server)

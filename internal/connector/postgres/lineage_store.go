@@ -3,7 +3,9 @@ package postgres
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/origin/cdc"
@@ -14,26 +16,50 @@ import (
 type lineageStore struct {
 	// store is nil for a working copy.
 	store *rowstore.Store
+	// history is nil until the first attempt at a session.
+	history atomic.Pointer[cdc.History]
 
 	mutex   sync.Mutex // guards the fields below
 	current lineage
 	saved   []byte
+	// awaited lists the standbys in saved that markers wait for.
+	awaited []string
 }
 
-func openLineageStore(store *rowstore.Store) (_ *lineageStore, err error) {
+func openLineageStore(store *rowstore.Store) (*lineageStore, error) {
 	s := &lineageStore{store: store}
-	if s.saved, err = store.LoadLineage(); err == nil && s.saved != nil {
+	return s, s.load()
+}
+
+// load replaces the lineage by the store's, which another replica may have changed.
+func (s *lineageStore) load() (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.current = lineage{}
+	if s.saved, err = s.store.LoadLineage(); err == nil && s.saved != nil {
 		err = wire.Decode(s.saved, &s.current)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("load the record of PostgreSQL's timelines: %w", err)
+		return fmt.Errorf("load the record of PostgreSQL's timelines: %w", err)
 	}
-	isOutdated, err := store.HasStateOfEarlierRelease()
+	s.awaited = s.current.standbys.listAwaited()
+	isOutdated, err := s.store.HasStateOfEarlierRelease()
 	if err == nil && isOutdated {
 		// That release has recorded no server, so the next session is an upgrade again. The first transaction saves this.
 		s.current.followed, s.current.accepted, s.current.probed = serverIdentity{}, serverIdentity{}, serverIdentity{}
 	}
-	return s, err
+	return err
+}
+
+// findFollowed returns the primary among results if the origin's last marker was from it, and it is still accepted. It changes nothing.
+func (s *lineageStore) findFollowed(results []probeResult) (probeResult, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	primary, err := s.current.findPrimary(results)
+	if err == nil && (primary.serverIdentity != s.current.followed || primary.serverIdentity != s.current.accepted) {
+		err = fmt.Errorf("%v: %w", &primary, errNotFollowed)
+	}
+	return primary, err
 }
 
 // runTransaction returns the result of access once any change that it made is durable.
@@ -45,7 +71,11 @@ func (s *lineageStore) runTransaction(access func(*lineage) error) error {
 		if err := s.store.SaveLineage(encoded); err != nil {
 			return fmt.Errorf("%w: %w", cdc.ErrStore, err)
 		}
-		s.saved = encoded
+		awaited := s.current.standbys.listAwaited()
+		if history := s.history.Load(); history != nil {
+			history.RecordMetadataChange(slices.ContainsFunc(awaited, func(target string) bool { return !slices.Contains(s.awaited, target) }))
+		}
+		s.saved, s.awaited = encoded, awaited
 	}
 	return accessErr
 }

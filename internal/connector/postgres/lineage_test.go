@@ -37,13 +37,19 @@ func findConfirmationStatement(err error) string {
 	return regexp.MustCompile("COMMENT ON PUBLICATION .*'").FindString(fmt.Sprint(err))
 }
 
-func TestOriginNeverReturnsToASupersededPrimary(t *testing.T) {
-	f := startFleet(t, productsSchema, priceTable)
+// failOverAndUpdatePrice crashes the primary, promotes a new standby, and sets price:{1} to 7.00 there.
+func (f *testFleet) failOverAndUpdatePrice() *postgrestest.Server {
 	successor := f.startListedStandby()
 	f.requireNoError(f.server.Stop("immediate"))
 	f.executeAt(successor, "SELECT pg_promote()")
 	f.executeAt(successor, "UPDATE products SET price = 7 WHERE id = 1")
 	f.expectValue("price:{1}", "7.00")
+	return successor
+}
+
+func TestOriginNeverReturnsToASupersededPrimary(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	successor := f.failOverAndUpdatePrice()
 
 	f.requireNoError(f.server.Resume())
 	for _, price := range []string{"8.00", "9.00"} {
@@ -71,6 +77,7 @@ func TestOriginNeverReturnsToASupersededPrimary(t *testing.T) {
 }
 
 func TestOriginNeverReturnsToAFormerPrimaryOfTheSameTimeline(t *testing.T) {
+	t.Parallel()
 	for name, formerStatement := range map[string]string{
 		"behind the successor": "SELECT 1",
 		"past the successor":   "CREATE TABLE unmapped AS SELECT generate_series(1, 900000)",
@@ -135,6 +142,7 @@ func TestProgressNeedsADialFromAfterTheRequest(t *testing.T) {
 }
 
 func TestRejectedLoginsKeepTheSessionUntilTheEndpointMoves(t *testing.T) {
+	t.Parallel()
 	for name, statement := range map[string]string{
 		"connection limit": "ALTER ROLE shop CONNECTION LIMIT 1", "changed password": "ALTER ROLE shop PASSWORD 'second'",
 		"disabled role": "ALTER ROLE shop NOLOGIN",
@@ -223,6 +231,7 @@ func TestWriteThatWaitsForAStandbyKeepsTheSessionWhileLoginsAreRejected(t *testi
 }
 
 func TestReadOnlyDatabaseFencesTheOnlyHost(t *testing.T) {
+	t.Parallel()
 	for name, password := range map[string]string{"accepted login": "first", "rejected login": "second"} {
 		t.Run(name, func(t *testing.T) {
 			f, _ := startFleetWithPassword(t)
@@ -322,8 +331,12 @@ func TestStoredLineagesAreRead(t *testing.T) {
 		3: {followed: followed, accepted: followed, minReplayedUnixMicro: 10, probed: probed, formerAnchor: cdc.Position{Sequence: 50, Stamp: 60}},
 		4: {followed: followed, accepted: serverIdentity{7, 3, 8}, minReplayedUnixMicro: 5, maxReplayedUnixMicro: 6, probed: probed, formerAnchor: cdc.Position{Sequence: 50, Stamp: 60}},
 		5: {followed: followed, accepted: followed, standbys: standbySet{
-			timeline: timelineFloor{7, 3}, successorNames: []string{"b"}, members: []standbyMember{{"b", 2, []int64{11, 12}, []string{"10.0.0.2"}}},
-			hosts: []listedHost{{"db-2:5432", "b", true, []int64{11}, 9}}, slots: []physicalSlot{{"b", true, 100}},
+			timeline: timelineFloor{7, 3}, hosts: []listedHost{{"db-2:5432", rolePromotable, 9, 9, 9, 0, 3, "", 0}},
+			unlisted: []unlistedStandby{{"b", 11, false}, {"b", 12, false}}, slots: []physicalSlot{{"b", true, 100}},
+		}},
+		6: {followed: followed, accepted: followed, standbys: standbySet{
+			timeline: timelineFloor{7, 3}, hosts: []listedHost{{"db-2:5432", roleWithdrawn, 9, 10, 8, 42, 3, "a*", 12}}, listedSenderIDs: []int64{11},
+			unlisted: []unlistedStandby{{"b", 12, true}}, slots: []physicalSlot{{"b", true, 100}},
 		}},
 	} {
 		expected.floors, expected.token = []timelineFloor{{7, 3}}, "abc"

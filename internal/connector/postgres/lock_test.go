@@ -18,10 +18,15 @@ func TestLockTimeoutsOfAGroupAreBounded(t *testing.T) {
 	f := startFleet(t, productsSchema+"; ALTER TABLE products ADD timeout interval DEFAULT current_setting('lock_timeout')::interval", priceTable)
 	f.expectValue("price:{1}", "1.00")
 	for _, group := range []struct {
+		migration   string
 		writeCount  int
 		expectedSum string
-	}{{200, "00:00:02"}, {3, "00:00:00.3"}} {
-		f.execute("DELETE FROM products")
+	}{
+		{"", 200, "00:00:01"}, {"", 3, "00:00:00.3"},
+		// With a trigger, each write has its own transaction.
+		{"CREATE TRIGGER unbatched BEFORE UPDATE ON products FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();", 200, "00:00:02"},
+	} {
+		f.execute(group.migration + "DELETE FROM products")
 		writes := make([]origin.Write, group.writeCount)
 		for index := range writes {
 			writes[index] = origin.Write{Key: fmt.Appendf(nil, "price:{%d}", index), Value: []byte("6")}
@@ -74,7 +79,7 @@ func TestLockedPartitionDelaysOtherTablesForABoundedTime(t *testing.T) {
 		for _, key := range keys {
 			writes = append(writes, origin.Write{Key: []byte(key), Value: []byte("6")})
 		}
-		return f.backend.ApplyWrites(writes)()
+		return f.applyInGroups(writes, len(writes))
 	}
 	expectTimeout := func(table string, id int, expected string) {
 		t.Helper()
@@ -143,6 +148,7 @@ func TestLockWaitsThatSucceedAreBounded(t *testing.T) {
 }
 
 func TestLockWaitsOfAllTablesAreBounded(t *testing.T) {
+	t.Parallel()
 	for name, lockFormat := range map[string]string{"rows": "INSERT INTO items%d VALUES (1)", "tables": "LOCK items%d IN SHARE MODE"} {
 		t.Run(name, func(t *testing.T) {
 			f := startFleetWithTimeouts(t, 9, 9)
@@ -186,6 +192,28 @@ func TestShortLockTimeoutsOfAllTablesAreBounded(t *testing.T) {
 	}
 	if sentCount > maxShortTimeoutCount+tableCount {
 		t.Fatalf("%d writes waited for a lock, expected at most %d", sentCount, maxShortTimeoutCount+tableCount)
+	}
+}
+
+// Otherwise a slow server would spend every window on the timeouts of the locked table.
+func TestTableIsRefusedForAFullDelayAfterItsShortLockTimeouts(t *testing.T) {
+	locks, now, keyCount := newLockWaits(), time.Now(), 0
+	sendWrite := func() bool {
+		keyCount++
+		write := &pendingWrite{Write: &cdc.Write{Write: origin.Write{Key: fmt.Append(nil, keyCount)}}, family: &mapping.Family{Table: &mapping.Table{ID: 1}}}
+		if write.isLocked = locks.admitWrite(write, lockTimeout); write.isLocked {
+			now = now.Add(10 * time.Millisecond)
+			locks.recordResult(write, now)
+		}
+		return write.isLocked
+	}
+	for sendWrite() {
+	}
+	if locks.dropExpired(now.Add(lockedKeyDelay)); sendWrite() {
+		t.Fatalf("a write was sent %v after the last of the table's timeouts, expected a refusal", lockedKeyDelay)
+	}
+	if locks.dropExpired(now.Add(lockedKeyDelay + time.Millisecond)); !sendWrite() {
+		t.Fatalf("a write was refused over %v after the last of the table's timeouts, expected it to be sent", lockedKeyDelay)
 	}
 }
 

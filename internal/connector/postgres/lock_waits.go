@@ -28,7 +28,7 @@ const (
 	contendedKeyCount = 2
 	maxTableLockWait  = contendedKeyCount * lockTimeout
 	maxTotalLockWait  = 2 * maxTableLockWait
-	// The tables with such timeouts share maxShortTimeoutCount. The writes of one that has used its share are refused unsent for the rest of that time.
+	// The tables with such timeouts share maxShortTimeoutCount. The writes of one that has used its share are refused unsent for lockedKeyDelay.
 	maxShortTimeoutCount = 200
 	// lockSampleInterval is the period at which the writer's backend is sampled while a group runs.
 	lockSampleInterval = 20 * time.Millisecond
@@ -61,7 +61,7 @@ func (w *lockWaitWindow) addWait(wait, limit time.Duration, now time.Time) {
 	}
 }
 
-// tableLockWaits also counts a table's timeouts. Short timeouts do not extend its window, because brief locks cause those too.
+// tableLockWaits also counts a table's timeouts. Short timeouts extend its window only once they have used its share, because brief locks cause those too.
 type tableLockWaits struct {
 	lockWaitWindow
 	lockedKeyCount, shortTimeoutCount int
@@ -94,7 +94,7 @@ func (l *lockWaits) admitWrite(write *pendingWrite, fullTimeout time.Duration) b
 	waits := l.byTableID[write.family.Table.ID]
 	if _, isLocked := l.lockedUntil[string(write.Key)]; isLocked {
 		write.Reject(wire.WriteRefused, errRowLocked)
-	} else if waits != nil && waits.shortTimeoutCount*l.countTablesWithShortTimeouts() >= maxShortTimeoutCount {
+	} else if waits != nil && l.hasUsedShare(waits) {
 		write.Reject(wire.WriteRefused, fmt.Errorf("%d recent writes to %s timed out on locks in PostgreSQL", waits.shortTimeoutCount, write.family.TableName))
 	}
 	write.hasShortTimeout = l.total.duration >= maxTotalLockWait ||
@@ -105,11 +105,13 @@ func (l *lockWaits) admitWrite(write *pendingWrite, fullTimeout time.Duration) b
 	return !write.IsRejected()
 }
 
-func (l *lockWaits) countTablesWithShortTimeouts() (tableCount int) {
+// hasUsedShare reports whether a table has had its share of maxShortTimeoutCount.
+func (l *lockWaits) hasUsedShare(table *tableLockWaits) bool {
+	tableCount := 0
 	for _, waits := range l.byTableID {
 		tableCount += min(waits.shortTimeoutCount, 1)
 	}
-	return tableCount
+	return table.shortTimeoutCount*tableCount >= maxShortTimeoutCount
 }
 
 // recordResult is called as each result arrives. The server sends it before it starts the next write.
@@ -133,7 +135,9 @@ func (l *lockWaits) recordResult(write *pendingWrite, now time.Time) {
 	switch _, isCounted := l.lockedUntil[string(write.Key)]; {
 	case !write.isLocked:
 	case write.hasShortTimeout:
-		waits.shortTimeoutCount++
+		if waits.shortTimeoutCount++; l.hasUsedShare(waits) {
+			waits.endsAt = now.Add(lockedKeyDelay)
+		}
 	case !isCounted:
 		waits.lockedKeyCount++
 		waits.endsAt = now.Add(lockedKeyDelay)

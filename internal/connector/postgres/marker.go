@@ -20,8 +20,10 @@ const markerQuery = "SELECT pg_logical_emit_message(true, $1::text, 'marker ' ||
 var errSettingsChanged = errors.New("default_transaction_read_only or synchronous_standby_names changed")
 
 // EmitMarker implements cdc.Session. The marker's transaction observes the server, and then emits a logical message.
-func (s *session) EmitMarker(id uint64) (cdc.Snapshot, error) {
-	statement := &mapping.Statement{Text: markerQuery, Arguments: encodeArguments(s.token, strconv.FormatUint(id, 10))}
+func (s *session) EmitMarker(id uint64) (cdc.Snapshot, error) { return s.commitMarker(s.token, id) }
+
+func (s *session) commitMarker(prefix string, id uint64) (*observation, error) {
+	statement := &mapping.Statement{Text: markerQuery, Arguments: encodeArguments(prefix, strconv.FormatUint(id, 10))}
 	seen, rows, err := s.markerCatalog.observeTables(s.ctx, s.mappings.Load(), statement)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"encoding/json"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,14 +18,14 @@ const (
 	monitorApplicationName = "lodestar-monitor"
 )
 
-// slotLagQuery counts from restart_lsn, which is what keeps WAL on the server's disk. It also estimates the rows of the tables $2.
+// slotLagQuery counts from restart_lsn, which is what keeps WAL on the server's disk. It also estimates the keys of the families $2.
 const slotLagQuery = `
 SELECT coalesce((SELECT pg_current_wal_lsn() - restart_lsn FROM pg_replication_slots WHERE slot_name = $1), 0) AS retainedBytes,
-	(SELECT json_object_agg(oid, greatest(reltuples, 0)::int8) FROM pg_class WHERE oid = ANY ($2::oid[]) AND relkind = 'r') AS rowCounts`
+	(` + mapping.KeyCountsQuery + `) AS rowCounts`
 
 type metrics struct {
-	decodedRows, misplacedRows prometheus.Counter
-	slotLagBytes               prometheus.Gauge
+	decodedRows, misplacedRows, batchedWrites prometheus.Counter
+	slotLagBytes                              prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -35,6 +36,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return &metrics{
 		decodedRows:   newCounter("decoded_rows_total", "Row changes received from the replication slot."),
 		misplacedRows: newCounter("misplaced_rows_total", "Decoded or scanned rows that are not served, because the shard of their key has another database."),
+		batchedWrites: newCounter("batched_writes_total", "Writes that shared their transaction with others."),
 		slotLagBytes:  factory.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + "slot_lag_bytes", Help: "WAL that the replication slot keeps on the server."}),
 	}
 }
@@ -42,22 +44,21 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 // EstimateRows implements cdc.Connector.
 func (c *connector) EstimateRows(family *cdc.Family) (rowCount uint64) {
 	if rowCounts := c.rowCounts.Load(); rowCounts != nil {
-		for _, id := range getMapping(family).Table.ListMemberIDs() {
-			rowCount += (*rowCounts)[id]
-		}
+		rowCount = (*rowCounts)[family.Name]
 	}
 	return rowCount / uint64(c.config.CountShards())
 }
 
-// formatMemberIDs returns the tables and partitions of each family as an array parameter.
-func formatMemberIDs(families cdc.Families) string {
-	var ids []uint32
-	for _, family := range families {
+// formatKeyCountRequests returns the argument of mapping.KeyCountsQuery.
+func formatKeyCountRequests(families cdc.Families) string {
+	requests := map[string]mapping.KeyCountRequest{}
+	for name, family := range families {
 		if f := getMapping(family); f != nil {
-			ids = append(ids, f.Table.ListMemberIDs()...)
+			requests[name] = f.BuildKeyCountRequest()
 		}
 	}
-	return mapping.FormatNumbers(ids)
+	encoded, _ := json.Marshal(requests) // Strings and numbers always encode.
+	return string(encoded)
 }
 
 // monitorSlot has a connection of its own, because the slot grows most while no session can run.
@@ -65,14 +66,16 @@ func (c *connector) monitorSlot(ctx context.Context, getFamilies func() cdc.Fami
 	for ctx.Err() == nil {
 		if conn, err := connectToPrimary(ctx, c.config, monitorApplicationName, querySettings); err == nil {
 			// A new session may be on another server.
+			var reaper slotReaper
 			for s := c.session.Load(); err == nil && s == c.session.Load(); {
 				var slot struct {
 					RetainedBytes uint64
-					RowCounts     map[uint32]uint64
+					RowCounts     map[string]uint64
 				}
-				if err = queryObject(ctx, conn, &slot, slotLagQuery, c.config.GetSlot(), formatMemberIDs(getFamilies())); err == nil {
+				if err = queryObject(ctx, conn, &slot, slotLagQuery, c.getOwnSlot(), formatKeyCountRequests(getFamilies())); err == nil {
 					c.metrics.slotLagBytes.Set(float64(slot.RetainedBytes))
 					c.rowCounts.Store(&slot.RowCounts)
+					c.reapSlots(ctx, conn, s, &reaper)
 					err = clock.Sleep(ctx, slotPollInterval)
 				}
 			}

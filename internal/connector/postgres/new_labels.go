@@ -23,7 +23,7 @@ func (l *newLabels) getFirstID() uint32 {
 }
 
 // advanceNewLabels is called at the marker m, as advanceFamilies is. It reports whether the labels of t are no longer new.
-func (w *catalogWatcher) advanceNewLabels(t *tracker, m *cdc.AppliedMarker) (hasChanged bool, err error) {
+func (w *catalogWatcher) advanceNewLabels(t *tableTracker, m *cdc.AppliedMarker) (hasChanged bool, err error) {
 	switch labels := t.newLabels; {
 	case labels == nil:
 	case labels.firstMarkerID == 0:

@@ -7,7 +7,7 @@ package postgres
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -37,13 +37,14 @@ type Origin struct {
 
 // connector implements cdc.Connector. It holds what outlives a session.
 type connector struct {
-	config   *config.Postgres
-	store    *rowstore.Store
-	logger   *slog.Logger
-	metrics  *metrics
-	lineage  *lineageStore
-	families *trackerSet
-	streams  streamHistory
+	config       *config.Postgres
+	replicaIndex int
+	store        *rowstore.Store
+	logger       *slog.Logger
+	metrics      *metrics
+	lineage      *lineageStore
+	families     *trackerSet
+	streams      streamHistory
 
 	decodeFailures, writeFailures *cdc.FamilyFailures
 	// misplacedRowLogTimes maps the name of a table to the time.Time of its last warning.
@@ -54,10 +55,10 @@ type connector struct {
 	session atomic.Pointer[session]
 	// mappings replaces config.Tables.
 	mappings atomic.Pointer[mappingSet]
-	// standbyPolicy replaces the lists of standbys in config.
+	// standbyPolicy replaces unpromotable_standbys in config.
 	standbyPolicy atomic.Pointer[standbyPolicy]
-	// rowCounts has an estimate from the statistics of each mapped table and partition, by its ID.
-	rowCounts atomic.Pointer[map[uint32]uint64]
+	// rowCounts has an estimate of the keys of each family, by its name.
+	rowCounts atomic.Pointer[map[string]uint64]
 }
 
 // Start opens the data directory, starts the server in env, and keeps connecting
@@ -67,23 +68,18 @@ func Start(env *rpc.Loop, options host.Options, settings *config.Postgres) (*Ori
 	if err != nil {
 		return nil, err
 	}
-	store, err := rowstore.Open(options.FS, options.Directory, storeKind, rowstore.Options{InlineLimit: options.InlineLimit, Logger: options.Logger})
+	store, err := rowstore.Open(options.FS, options.Directory, storeKind, options.GetStoreOptions())
 	if err != nil {
 		return nil, err
 	}
 	c := &connector{
-		config: settings, store: store, logger: options.Logger, metrics: newMetrics(options.Registerer), families: &trackerSet{logger: options.Logger},
+		config: settings, replicaIndex: options.ReplicaIndex, lineage: &lineageStore{store: store}, store: store, logger: options.Logger, metrics: newMetrics(options.Registerer),
+		families:       &trackerSet{logger: options.Logger},
 		decodeFailures: cdc.NewFamilyFailures(task.System{}), writeFailures: cdc.NewFamilyFailures(task.System{}),
 	}
 	c.standbyPolicy.Store(policy)
 	c.registerStandbyMetrics(options.Registerer)
 	c.mappings.Store(newMappingSet(settings.Tables))
-	for _, table := range settings.Tables {
-		c.families.ensureTracker(table.GetFamily())
-	}
-	if c.lineage, err = openLineageStore(store); err != nil {
-		return nil, errors.Join(err, store.Close())
-	}
 	// A write can wait for a standby indefinitely, and closing env waits for the write.
 	started, err := cdc.Start(env.GetContext(), env, store, cdc.Options{Options: options, Scheduler: task.System{}, Connector: c, DatabaseName: "PostgreSQL", MetricPrefix: metricPrefix})
 	if err != nil {
@@ -101,4 +97,14 @@ func (o *Origin) Close() error {
 	o.stop()
 	o.goroutines.Wait()
 	return o.Origin.Close()
+}
+
+// awaitLineage returns nil once a successor would have each earlier change of the lineage.
+func (o *Origin) awaitLineage() error {
+	ctx, cancel := context.WithTimeout(context.Background(), statementTimeout)
+	defer cancel()
+	if err := o.GetBackend().AwaitMetadata(ctx); err != nil {
+		return fmt.Errorf("the log may lack the record of the standbys: %w", err)
+	}
+	return nil
 }

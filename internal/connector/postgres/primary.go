@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestar/internal/origin/cdc"
 )
@@ -17,7 +18,7 @@ import (
 const (
 	// dialInterval is the least time between the starts of two dials. Each costs the server a process.
 	dialInterval = cdc.MarkerInterval
-	// maxRunningDials keeps a slow server from getting a backlog of attempts. One that hangs delays no other.
+	// maxRunningDials keeps a slow server from getting a queue of attempts. One that hangs delays no other.
 	maxRunningDials = 2
 	// loginRetryInterval is how long dials use only the cancelProbe after the server has rejected a login.
 	loginRetryInterval = time.Second
@@ -84,7 +85,9 @@ type dialHistory struct {
 // requestDial returns a dial that starts after the call.
 func (s *session) requestDial() *dial {
 	return s.dials.shareDial(func() error {
-		err := s.dialPrimary()
+		var others errgroup.Group
+		s.dialOtherAddresses(&others)
+		err := errors.Join(s.dialPrimary(), others.Wait())
 		// While logins are rejected, no other session could start. A failed dial refuses its requests either way.
 		if s.dials.recordResult(err) > maxDialOutage && s.lastRejection.Load() == nil || errors.Is(err, errOtherServer) {
 			s.fail(err)

@@ -1,12 +1,10 @@
 package postgres
 
 import (
-	"context"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/task"
@@ -14,7 +12,7 @@ import (
 
 // BeginConfirmation implements cdc.Session. Its result returns nil once it is known that:
 //   - every promotable standby has flushed the marker from the session's server, so none had been promoted;
-//   - a new connection to the session's endpoint, begun after the call, reaches that server, so the endpoint has not moved to a copy.
+//   - a new connection to the session's endpoint, begun after the call, reaches that server, and one to its other addresses in url no copy.
 //
 // Where the platform fences former primaries, the marker's commit is enough.
 func (s *session) BeginConfirmation() cdc.Confirmation {
@@ -33,8 +31,20 @@ func (s *session) BeginConfirmation() cdc.Confirmation {
 	}
 }
 
-// openStandbyMonitor sets s.standbys, and returns a function that runs it until the session must end.
-func (s *session) openStandbyMonitor() (run func() error, _ error) {
+// openSenderReader sets s.senders, unless the platform fences former primaries.
+func (s *session) openSenderReader() error {
+	if s.config.IsFenced() {
+		return nil
+	}
+	conn, err := s.openConnection(s.getApplicationName(), querySettings)
+	if err == nil {
+		s.senders, err = newSenderReader(s.ctx, conn)
+	}
+	return err
+}
+
+// createStandbyMonitor sets s.standbys, and returns a function that runs it until the session must end.
+func (s *session) createStandbyMonitor() (run func() error, _ error) {
 	if s.config.IsFenced() {
 		// The set would be outdated if the setting changed again.
 		return func() error {
@@ -42,21 +52,9 @@ func (s *session) openStandbyMonitor() (run func() error, _ error) {
 			return nil
 		}, s.lineage.applyChange(func(l *lineage) { l.standbys = standbySet{} })
 	}
-	conn, err := s.openConnection(s.getApplicationName(), querySettings)
-	if err != nil {
-		return nil, err
-	}
-	reader, err := newSenderReader(s.ctx, conn)
 	s.standbys = newStandbyMonitor(s.config, s.server, s.lineage, s.standbyPolicy.Load, s.core.RequestMarker)
-	return func() error { return s.standbys.run(s.ctx, reader) }, err
-}
-
-// run returns what ended the monitor.
-func (m *standbyMonitor) run(ctx context.Context, reader *senderReader) error {
-	goroutines, ctx := errgroup.WithContext(ctx)
-	goroutines.Go(func() error { return m.runListings(ctx, reader) })
-	goroutines.Go(func() error { return m.runProbes(ctx) })
-	return goroutines.Wait()
+	s.standbys.slotCopies = &s.slotCopies
+	return func() error { return s.standbys.run(s.ctx, s.senders) }, nil
 }
 
 // areLoginsRejected makes an attempt of its own if the session has no dials.
@@ -69,5 +67,7 @@ func (s *session) areLoginsRejected() bool {
 
 func (c *connector) registerStandbyMetrics(registerer prometheus.Registerer) {
 	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: "lodestar_postgres_missing_standbys", Help: "Promotable standbys that have not acknowledged a marker for a second."},
-		func() float64 { return float64(len(c.getStandbyMonitor().listMissing(missingStandbyDelay))) })
+		func() float64 { return float64(len(c.getStandbyMonitor().listMissing())) })
+	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: "lodestar_postgres_standbys_without_slot", Help: "Promotable standbys whose promotion would discard the caches."},
+		func() float64 { return float64(len(c.ListStandbysWithoutSlot())) })
 }

@@ -29,6 +29,14 @@ type testProxy struct {
 	stallCount atomic.Int64
 	// delay is the time.Duration that precedes each reply of the server.
 	delay atomic.Int64
+	// disconnectCount rises to close each open connection at its server's next reply.
+	disconnectCount atomic.Int64
+}
+
+// disconnectTarget makes the target unreachable, on open connections too.
+func (p *testProxy) disconnectTarget() {
+	p.target.Store(new(postgrestest.Server))
+	p.disconnectCount.Add(1)
 }
 
 func (f *testFleet) startProxy() *testProxy {
@@ -52,6 +60,7 @@ func (f *testFleet) startProxy() *testProxy {
 
 func (p *testProxy) relayConnection(client net.Conn) {
 	defer client.Close()
+	disconnectCount := p.disconnectCount.Load() // It precedes the target, so that no connection to a disconnected one survives.
 	server, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: filepath.Join(getSocketDirectory(p.target.Load()), ".s.PGSQL.5432")})
 	if err != nil {
 		return
@@ -66,7 +75,9 @@ func (p *testProxy) relayConnection(client net.Conn) {
 		_ = server.Close()
 	}()
 	for err == nil {
-		size, err = server.Read(buffer)
+		if size, err = server.Read(buffer); p.disconnectCount.Load() != disconnectCount {
+			return
+		}
 		time.Sleep(time.Duration(p.delay.Load()))
 		if !isReplication || p.stallCount.Load() == stallCount {
 			_, _ = client.Write(buffer[:size])
@@ -103,6 +114,7 @@ func (f *testFleet) expectValueOrRefusal(key, expected string) {
 }
 
 func TestSwitchoverWithTheOldPrimaryAlive(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		hasProxy bool
 		fence    string
@@ -116,7 +128,9 @@ func TestSwitchoverWithTheOldPrimaryAlive(t *testing.T) {
 			proxy := f.startProxy()
 			f.start(priceTable)
 			standby := f.startStandby()
-			if !test.hasProxy {
+			if test.hasProxy {
+				f.appendHosts(standby)
+			} else {
 				f.stopOrigin()
 				hosts := url.QueryEscape(getSocketDirectory(f.server) + "," + getSocketDirectory(standby))
 				f.config.URL = "postgres:///postgres?user=postgres&target_session_attrs=primary&host=" + hosts
@@ -298,6 +312,7 @@ func TestSwitchoverWithASynchronizedSlotIsNoGap(t *testing.T) {
 	f.start(priceTable)
 	f.expectValue("price:{2}", "2.00")
 	standby := f.startStandby()
+	f.appendHosts(standby)
 	f.execute("SELECT pg_create_physical_replication_slot('standby', true)")
 	f.executeAt(standby, "ALTER SYSTEM SET primary_conninfo = '"+f.server.GetURL()+"'")
 	f.executeAt(standby, "ALTER SYSTEM SET primary_slot_name = standby")

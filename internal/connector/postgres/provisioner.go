@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/cdc"
 )
 
 // Provisioner implements cdc.Provisioner.
@@ -19,14 +21,33 @@ func (Provisioner) CreateStore(fs vfs.FS, directory string, start keyspace.Index
 	return Create(fs, directory, start)
 }
 
+// CheckUnclaimed implements cdc.Provisioner.
+func (p Provisioner) CheckUnclaimed(ctx context.Context) error {
+	conn, err := connectToPrimary(ctx, p.Config, setupApplicationName, querySettings)
+	if err != nil {
+		return fmt.Errorf("connect to PostgreSQL: %w", err)
+	}
+	defer closeConnection(conn)
+	stored, err := loadSlotRecord(ctx, conn, p.Config.GetSlot())
+	if err == nil && stored.checkOwner(0, false) != nil {
+		return fmt.Errorf("%w, through slot %s: if this fleet has lost its disks, run lodestar create-log --adopt-slot; for a second fleet, set another origin.postgres.slot; "+
+			"if no fleet needs the slot, release it with lodestar postgres-setup --drop-slot", cdc.ErrClaimed, p.Config.GetSlot())
+	}
+	return err
+}
+
 // ReserveVersions implements cdc.Provisioner.
-func (p Provisioner) ReserveVersions(ctx context.Context, fs vfs.FS, directory string, shard keyspace.Shard) (keyspace.Index, func() error, error) {
+func (p Provisioner) ReserveVersions(ctx context.Context, fs vfs.FS, directory string, shard keyspace.Shard, isAdopting bool) (keyspace.Index, func() error, error) {
 	serverProbe, err := ProbeServers(ctx, p.Config)
 	if err != nil {
 		return 0, nil, fmt.Errorf("find PostgreSQL's primary: %w", err)
 	}
 	if err := serverProbe.LoadAnchor(fs, directory, shard); err != nil {
 		return 0, nil, fmt.Errorf("read the position of the origin in %s, which must be stopped: %w", directory, err)
+	}
+	claim, err := decideSlotClaim(ctx, p.Config, fs, directory, shard, isAdopting)
+	if err != nil {
+		return 0, nil, err
 	}
 	start, err := reserveVersions(ctx, p.Config, time.Now())
 	if err != nil {
@@ -37,7 +58,7 @@ func (p Provisioner) ReserveVersions(ctx context.Context, fs vfs.FS, directory s
 		return 0, nil, err
 	}
 	return start, func() error {
-		if err := SaveServerProbe(fs, directory, shard, serverProbe); err != nil {
+		if err := errors.Join(saveSlotClaim(fs, directory, shard, claim), SaveServerProbe(fs, directory, shard, serverProbe)); err != nil {
 			return fmt.Errorf("record PostgreSQL's primary in %s: %w", directory, err)
 		}
 		return nil

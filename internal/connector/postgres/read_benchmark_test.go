@@ -23,11 +23,11 @@ func BenchmarkReads(b *testing.B) {
 	catalog, err := newCatalogReader(b.Context(), conn, "{public}", "lodestar")
 	requireNoError(err)
 	requireNoError(conn.Exec(b.Context(), "SET search_path = public; SET statement_timeout = 0").Close())
-	for _, shape := range postgrestest.TableShapes {
-		if !slices.Contains([]string{"plain", "unanalyzed", "hashed", "ranged"}, shape.Name) {
+	for _, shape := range postgrestest.AllTableShapes {
+		if !slices.Contains([]string{"plain", "unanalyzed", "hashed", "ranged", "hashed_mixed", "filtered", "soft_deleted"}, shape.Name) {
 			continue
 		}
-		settings := config.PostgresTable{Keys: shape.GetKeyTemplate(), Table: shape.Name, ValueColumn: "quantity"}
+		settings := config.PostgresTable{Keys: shape.GetKeyTemplate(), Table: shape.Name, ValueColumn: "quantity", Where: shape.Where}
 		publication := "DROP PUBLICATION IF EXISTS lodestar; CREATE PUBLICATION lodestar FOR TABLE " + shape.Name + " WITH (publish_via_partition_root = true)"
 		requireNoError(conn.Exec(b.Context(), shape.BuildSchema(100_000)+publication).Close())
 		seen, err := catalog.observeTablesAndTypes(b.Context(), newMappingSet([]config.PostgresTable{settings}))
@@ -48,6 +48,12 @@ func BenchmarkReads(b *testing.B) {
 				}
 			})
 		}
+		b.Run(fmt.Sprintf("%s/pruned=%d", shape.Name, len(keys)), func(b *testing.B) {
+			for b.Loop() {
+				_, err := catalog.queryRowsInSnapshot(b.Context(), family, family.BuildPrunedLookup(keys, 0), func([][]byte) {})
+				requireNoError(err)
+			}
+		})
 		b.Run(shape.Name+"/page=4000", func(b *testing.B) {
 			for b.Loop() {
 				_, err := catalog.countPageOverhead(b.Context(), family, keys[0])

@@ -12,7 +12,6 @@ import (
 	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/status"
-	"example.com/lodestar/internal/verify/knownissue"
 )
 
 // SQL shows the xmin of a frozen row unchanged, so its age is negative for half of each cycle of transaction IDs.
@@ -88,10 +87,15 @@ func TestPartitionNeedsAnIndexInTheOrderOfTheKey(t *testing.T) {
 
 // The origin's description of the table is then older than the partition's indexes.
 func TestLookupReadsNoRowOfAPartitionThatHasJustLostTheOrderOfTheKey(t *testing.T) {
+	t.Parallel()
 	const attach = "ALTER TABLE stock_west ATTACH PARTITION stock_1 FOR VALUES IN (1);"
 	for name, test := range map[string]struct{ schema, statement string }{
 		"attached partition": {statement: attach},
 		"dropped index":      {attach + "CREATE UNIQUE INDEX ordered ON stock_1 (site, sku DESC, size)", "DROP INDEX ordered"},
+		"partition that is attached again": {
+			"ALTER TABLE stock_1 DROP CONSTRAINT stock_1_pkey, REPLICA IDENTITY FULL; CREATE UNIQUE INDEX ordered ON stock_1 (site, sku DESC, size);" + attach,
+			"ALTER TABLE stock_west DETACH PARTITION stock_1; DROP INDEX ordered; ALTER TABLE stock_1 ADD PRIMARY KEY (site, sku, size);" + attach,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFleet(t, `CREATE TABLE stock (site int, sku int, size int, quantity int) PARTITION BY LIST (site);
@@ -102,15 +106,13 @@ func TestLookupReadsNoRowOfAPartitionThatHasJustLostTheOrderOfTheKey(t *testing.
 				config.PostgresTable{Keys: "stock:<site>:<sku>:<size>", Table: "stock", ValueColumn: "quantity"})
 			family, catalog := f.awaitFamily("stock"), f.openRowReader()
 			f.execute(test.statement)
-			var symptom error
 			for _, keys := range [][][]string{{{"1", "100", "1"}}, {{"1", "100", "1"}, {"1", "99", "1"}}} {
 				var err error
 				readCount := f.countRowsRead(catalog, false, func() { err = catalog.queryRows(t.Context(), family, family.BuildLookup(keys), func([][]byte) {}) })
 				if readCount > 0 || !errors.Is(err, cdc.ErrSchemaChanged) {
-					symptom = errors.Join(fmt.Errorf("the lookup of %d keys read %d rows, expected none and a refusal", len(keys), readCount), err)
+					t.Errorf("the lookup of %d keys read %d rows with the error %v, expected none and a refusal", len(keys), readCount, err)
 				}
 			}
-			knownissue.ExpectFailure(t, symptom)
 		})
 	}
 }
@@ -134,6 +136,7 @@ func TestFamilyMapsTheMostColumnsOfATable(t *testing.T) {
 
 // To send such values would delay the other keys of the query.
 func TestQueryLeavesEachValueOverTheLimitInTheServer(t *testing.T) {
+	t.Parallel()
 	for _, columnType := range []string{"text", "bytea"} {
 		t.Run(columnType, func(t *testing.T) {
 			f := startFleet(t, fmt.Sprintf(`CREATE TABLE pages (id int PRIMARY KEY, body %[1]s);

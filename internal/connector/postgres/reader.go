@@ -12,7 +12,11 @@ import (
 
 // rowSettings are for each connection that reads mapped tables. Without sorts, a query needs the key's index. One that waits
 // for its table's lock delays the other families' keys in its batch, and holds permits of the present budget and process (I6).
-var rowSettings = extendQuerySettings(map[string]string{"lock_timeout": "25ms", "enable_sort": "off", "enable_incremental_sort": "off"})
+// With the default costs, the planner prefers a partial key index to any other.
+var rowSettings = extendQuerySettings(map[string]string{
+	"lock_timeout": "25ms", "enable_sort": "off", "enable_incremental_sort": "off",
+	"random_page_cost": "4", "cpu_operator_cost": "0.0025",
+})
 
 var readSettings = mergeSettings(map[string]string{"statement_timeout": "1500ms"}, rowSettings)
 
@@ -25,6 +29,8 @@ type reader struct {
 	catalog *catalogReader
 	// hasShortTimeout is set while lock_timeout is minLockTimeout.
 	hasShortTimeout bool
+	// unlockedConditions is keyed by the families' names.
+	unlockedConditions map[string]unlockedCondition
 }
 
 // classifyError returns a *cdc.QueryError if err, from a statement on the table of f, leaves the connection usable. Otherwise it returns err.
@@ -65,7 +71,16 @@ func (r *reader) ReadKeys(query cdc.KeyQuery, visit func(origin.Write)) (cdc.Sna
 	ctx, cancel := context.WithTimeout(r.session.ctx, statementTimeout)
 	defer cancel()
 	f := getMapping(query.Family)
-	snapshot, err := r.catalog.queryRowsInSnapshot(ctx, f, f.BuildLookup(query.Keys), func(texts [][]byte) { visit(f.BuildWrite(texts)) })
+	var lookup mapping.Statement
+	switch {
+	case query.IsRetry:
+		lookup = f.BuildPrunedLookup(query.Keys, query.MaxRowCount)
+	case f.IsList():
+		lookup = f.BuildListLookup(query.Keys, query.MaxRowCount)
+	default:
+		lookup = f.BuildLookup(query.Keys)
+	}
+	snapshot, err := r.catalog.queryRowsInSnapshot(ctx, f, lookup, func(texts [][]byte) { visit(f.BuildWrite(texts)) })
 	if snapshot == nil {
 		return nil, classifyError(f, err)
 	}

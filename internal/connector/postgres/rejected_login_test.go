@@ -13,6 +13,7 @@ import (
 )
 
 func TestRejectedLoginHidesNoPromotion(t *testing.T) {
+	t.Parallel()
 	for name, rejectLogins := range map[string]func(*testFleet) error{
 		"missing password file": func(f *testFleet) error { return os.Remove(f.config.PasswordFile) },
 		"wrong password":        func(f *testFleet) error { return os.WriteFile(f.config.PasswordFile, []byte("second"), 0o600) },
@@ -44,6 +45,7 @@ func TestRejectedLoginHidesNoPromotion(t *testing.T) {
 }
 
 func TestMoveOfASecondAddressStopsProgress(t *testing.T) {
+	t.Parallel()
 	for name, password := range map[string]string{"accepted login": "first", "rejected login": "second"} {
 		t.Run(name, func(t *testing.T) {
 			f, _ := startFleetWithPassword(t)
@@ -65,6 +67,7 @@ func TestMoveOfASecondAddressStopsProgress(t *testing.T) {
 }
 
 func TestClosedIdleConnectionIsReplacedBeforeLoginsAreRejected(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"probe", "writer"} {
 		t.Run(name, func(t *testing.T) {
 			f, _ := startFleetWithPassword(t)

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,18 +16,22 @@ import (
 func (o *Origin) Reload(ctx context.Context, settings *config.Postgres) error {
 	c := o.connector
 	expected := *c.config
-	expected.Tables, expected.PromotableStandbys, expected.UnpromotableStandbys = settings.Tables, settings.PromotableStandbys, settings.UnpromotableStandbys
+	expected.Tables, expected.UnpromotableStandbys = settings.Tables, settings.UnpromotableStandbys
 	if !reflect.DeepEqual(&expected, settings) {
-		return errors.New("a setting of origin.postgres other than tables and the lists of standbys changed, which needs a restart of the origin; nothing was reloaded")
+		return errors.New("a setting of origin.postgres other than tables and unpromotable_standbys changed, which needs a restart of the origin; nothing was reloaded")
 	}
-	if err := CheckReady(ctx, settings); err != nil {
+	problems, err := findProblems(ctx, settings, false)
+	if err := cmp.Or(err, problems.OmitAdvisory().BuildError()); err != nil {
 		return fmt.Errorf("%w; nothing was reloaded", err)
 	}
 	if err := o.refreshSearchPath(ctx); err != nil {
 		return fmt.Errorf("%w; nothing was reloaded", err)
 	}
-	c.standbyPolicy.Store(&standbyPolicy{hosts: c.standbyPolicy.Load().hosts, promotable: settings.PromotableStandbys, unpromotable: settings.UnpromotableStandbys})
+	c.standbyPolicy.Store(&standbyPolicy{hosts: c.standbyPolicy.Load().hosts, unpromotable: settings.UnpromotableStandbys})
 	c.mappings.Store(newMappingSet(settings.Tables))
+	if !o.GetBackend().IsActive() {
+		return nil // They apply at its takeover.
+	}
 	if _, err := o.GetBackend().AwaitProgress(); err != nil {
 		return fmt.Errorf("the mappings apply once the origin follows PostgreSQL again: %w", err)
 	}

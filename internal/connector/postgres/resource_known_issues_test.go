@@ -39,21 +39,6 @@ func TestPublicationRejectsNoUpdateWhileAPrimaryKeyIsReplaced(t *testing.T) {
 	knownissue.ExpectFailure(t, symptom)
 }
 
-func TestManyMissesOfALockedPartitionRefuseNoMissOfAnother(t *testing.T) {
-	f := startFleet(t, twoPartitionsSchema, writableItemTable)
-	f.expectValue("item:0", "stored")
-	f.executeOn(f.connect(), "BEGIN; LOCK high")
-	var keys [][]byte
-	for id := 1200; id >= 999; id-- {
-		keys = append(keys, fmt.Appendf(nil, "item:%d", id))
-	}
-	symptom := f.backend.ReadRows(keys, skipReservation)[len(keys)-1].Err
-	if symptom != nil && !hasCode(symptom, codeLockNotAvailable) {
-		t.Fatal(symptom)
-	}
-	knownissue.ExpectFailure(t, symptom)
-}
-
 // The test observes the cause, because the timeout needs hundreds of MB and depends on the machine.
 func TestQueryLeavesALargeCompressedJSONValueInTheServer(t *testing.T) {
 	f := startFleet(t, fmt.Sprintf("CREATE TABLE pages (id int PRIMARY KEY, body jsonb); INSERT INTO pages VALUES (1, to_jsonb(repeat('x', %d)))", 2*mapping.MaxRowBytes),
@@ -68,11 +53,11 @@ func TestQueryLeavesALargeCompressedJSONValueInTheServer(t *testing.T) {
 	knownissue.ExpectFailure(t, symptom)
 }
 
-func TestLargeRowWithALongKeyCausesNoGap(t *testing.T) {
-	f := startFleet(t, "CREATE TABLE pages (body text, id text PRIMARY KEY, price int); INSERT INTO pages VALUES ('', 'short', 1)",
+func TestLargeRowWithAPaddedKeyCausesNoGap(t *testing.T) {
+	f := startFleet(t, "CREATE TABLE pages (body text, id char(5000) PRIMARY KEY, price int); INSERT INTO pages VALUES ('', 'short', 1)",
 		config.PostgresTable{Keys: "price:<id>", Table: "pages", ValueColumn: "price"})
 	f.expectValue("price:short", "1")
-	f.execute(fmt.Sprintf("INSERT INTO pages VALUES (repeat('x', %d), repeat('k', 5000), 1); UPDATE pages SET price = 2 WHERE id = 'short'", mapping.MaxRowBytes-1000))
+	f.execute(fmt.Sprintf("INSERT INTO pages VALUES (repeat('x', %d), 'other', 1); UPDATE pages SET price = 2 WHERE id = 'short'", mapping.MaxRowBytes-1000))
 	f.expectOnlyAGap("price:short", "1", "2")
 	var symptom error
 	if gapCount := testutil.ToFloat64(f.backend.Metrics.Gaps); gapCount > 0 {

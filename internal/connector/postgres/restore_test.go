@@ -23,6 +23,7 @@ func (f *testFleet) restoreBackup() {
 }
 
 func TestRestoredBackupIsAGap(t *testing.T) {
+	t.Parallel()
 	for name, laterStatement := range map[string]string{
 		"behind the origin": "SELECT 1",
 		"past the origin":   "CREATE TABLE unmapped AS SELECT generate_series(1, 500000)",

@@ -82,7 +82,7 @@ func (c *catalogReader) queryColumns(ctx context.Context, f *mapping.Family, que
 // areFieldsOf reports whether the names in BuildDescription resolved to the table, columns and types of f.
 func areFieldsOf(f *mapping.Family, descriptions []pgconn.FieldDescription) bool {
 	for index, description := range descriptions {
-		field := &f.Fields[index]
+		field := &f.AllFields[index]
 		if description.TableOID != f.Table.ID || description.TableAttributeNumber != field.Number || description.DataTypeOID != field.GetBaseTypeID() {
 			return false
 		}

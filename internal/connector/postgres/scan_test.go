@@ -89,6 +89,7 @@ func TestScanResumesAfterARestartOfTheOrigin(t *testing.T) {
 }
 
 func TestScanRestartsOnlyAfterAGapInItsFamily(t *testing.T) {
+	t.Parallel()
 	const schema = productsSchema + "; CREATE TABLE banners (id bigint PRIMARY KEY, text text)"
 	for statement, expected := range map[string]struct{ restartCount, idFactor int }{
 		"TRUNCATE banners": {0, 1},

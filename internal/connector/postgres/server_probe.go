@@ -23,8 +23,6 @@ type ServerProbe struct {
 	// anchor and standbys start from what LoadAnchor found.
 	anchor   cdc.Position
 	standbys standbySet
-	// slotOwner is 0 if the slot has no record.
-	slotOwner rowstore.FleetID
 }
 
 // ProbeServers fails unless every host replies, because a silent one may have succeeded the others.
@@ -46,8 +44,7 @@ func ProbeServers(ctx context.Context, c *config.Postgres) (*ServerProbe, error)
 	if err != nil {
 		return nil, err
 	}
-	slotOwner, err := loadSlotOwner(ctx, c)
-	return &ServerProbe{results: results, primary: primary, slotOwner: slotOwner}, err
+	return &ServerProbe{results: results, primary: primary}, nil
 }
 
 // checkHostsReplied requires all of a host's IPv4 addresses or all of its IPv6 addresses, which lead to the same servers.
@@ -100,9 +97,6 @@ func (s *ServerProbe) LoadAnchor(fs vfs.FS, directory string, shard keyspace.Sha
 // SaveServerProbe adds probe to the lineage of the stopped origin of shard in directory.
 func SaveServerProbe(fs vfs.FS, directory string, shard keyspace.Shard, serverProbe *ServerProbe) error {
 	return rowstore.AccessStore(fs, directory, shard, func(store *rowstore.Store) error {
-		if err := keepFleetID(store, serverProbe); err != nil {
-			return err
-		}
 		stored, err := openLineageStore(store)
 		if err != nil {
 			return err

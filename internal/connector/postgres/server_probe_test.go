@@ -14,11 +14,7 @@ import (
 
 func TestServerProbeReplacesALostLineage(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
-	successor := f.startListedStandby()
-	f.requireNoError(f.server.Stop("immediate"))
-	f.executeAt(successor, "SELECT pg_promote()")
-	f.executeAt(successor, "UPDATE products SET price = 7 WHERE id = 1")
-	f.expectValue("price:{1}", "7.00")
+	successor := f.failOverAndUpdatePrice()
 	f.stopOriginWithoutLineage()
 
 	f.requireNoError(errors.Join(successor.Stop("fast"), f.server.Resume()))

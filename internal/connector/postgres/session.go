@@ -5,7 +5,6 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -22,19 +21,16 @@ import (
 	"example.com/lodestar/internal/origin/cdc"
 )
 
-// terminateQuery ends the backends of earlier sessions, and counts those that had not yet exited. Writers
-// have another name: ending one that waits for a synchronous standby would make its commit visible.
-const terminateQuery = `
-SELECT count(pg_terminate_backend(pid)) FROM ` + activityView + `
-WHERE application_name = $1 AND usename = session_user AND datname = current_database() AND pid <> pg_backend_pid()`
-
 // A marker must be flushed to be decoded. It waits for no standby, whose outage would then stop all reads.
 var markerSettings = extendQuerySettings(map[string]string{"synchronous_commit": "local"})
 
 // session implements cdc.Session, cdc.Writer and cdc.Exporter.
 type session struct {
 	*connector
+	// core and label are zero until the replica is active.
 	core cdc.SessionOptions
+	// prepared is nil unless the session began on an inactive replica.
+	prepared *preparedSession
 	// ctx ends with the session.
 	ctx  context.Context
 	fail context.CancelCauseFunc
@@ -42,9 +38,15 @@ type session struct {
 	token string
 	// lockKey is that of the advisory lock that identifies server.
 	lockKey string
+	label   epochLabel
 	server  probeResult
 	// standbys is nil if the platform fences former primaries.
-	standbys *standbyMonitor
+	standbys   *standbyMonitor
+	senders    *senderReader
+	slotCopies slotCopies
+	// These belong to the applier. overdueLSN, unless 0, is a position that a standby has lacked for maxStandbyHold.
+	hasContinuity bool
+	overdueLSN    pglogrepl.LSN
 	// lastRejection is nil unless the last login of a dial was rejected.
 	lastRejection atomic.Pointer[loginRejection]
 	cancelProbe   cancelProbe
@@ -64,10 +66,24 @@ type session struct {
 	connections []*pgconn.PgConn
 }
 
+func (c *connector) newSession(ctx context.Context, fail context.CancelCauseFunc) *session {
+	s := &session{connector: c, ctx: ctx, fail: fail, token: "lodestar " + cryptorand.Text(), lockKey: strconv.FormatInt(rand.Int64(), 10)}
+	s.writer = newWriter(s)
+	return s
+}
+
+// setOptions makes s a session of the active replica.
+func (s *session) setOptions(options cdc.SessionOptions) {
+	s.core, s.label = options, newEpochLabel(options.Epoch)
+	s.lineage.history.Store(options.History)
+}
+
+func (s *session) isActive() bool { return s.core.History != nil }
+
 // OpenSession implements cdc.Connector.
 func (c *connector) OpenSession(ctx context.Context, options cdc.SessionOptions) (cdc.Session, error) {
-	s := &session{connector: c, core: options, ctx: ctx, fail: options.Fail, token: "lodestar " + cryptorand.Text(), lockKey: strconv.FormatInt(rand.Int64(), 10)}
-	s.writer = newWriter(s)
+	s := c.newSession(ctx, options.Fail)
+	s.setOptions(options)
 	if err := s.takeControl(); err != nil {
 		s.fail(err)
 		s.Close()
@@ -87,12 +103,12 @@ func (s *session) takeControl() error {
 	if err := s.claimSlot(control); err != nil {
 		return err
 	}
-	// No query of a lost connection or of a killed origin is still to run when its permits' window starts (I6).
-	if err := pollUntilZero(s.ctx, control, terminateQuery, s.getApplicationName()); err != nil {
-		return fmt.Errorf("terminate the backends of an earlier session: %w", err)
-	}
 	s.control = control
-	return nil
+	// This replica's stream from before its activation may still hold its slot.
+	if err := s.terminateBackends(control, "application_name = $1", getPreparedName(s.config.GetSlot(), s.replicaIndex)); err != nil {
+		return err
+	}
+	return s.terminateEarlierBackends(control, s.label.epoch+1)
 }
 
 // Close implements cdc.Session.
@@ -108,7 +124,21 @@ func (s *session) Close() {
 	}
 }
 
-func (s *session) getApplicationName() string { return "lodestar " + s.config.GetSlot() }
+func (s *session) getApplicationName() string {
+	if !s.isActive() {
+		return getPreparedName(s.config.GetSlot(), s.replicaIndex)
+	}
+	return "lodestar " + s.config.GetSlot()
+}
+
+func (s *session) getWriterName() string {
+	if !s.isActive() {
+		return s.getApplicationName()
+	}
+	return "lodestar-writer " + s.config.GetSlot()
+}
+
+func (s *session) getExportName() string { return exportApplicationName + " " + s.config.GetSlot() }
 
 // selectServer sets s.server.
 func (s *session) selectServer() error {
@@ -141,7 +171,7 @@ func (s *session) openControlConnection() (*pgconn.PgConn, error) {
 	if reached := queryIdentity(s.ctx, conn, s.server.endpoint); reached.serverIdentity != s.server.serverIdentity {
 		return nil, cmp.Or(reached.err, errOtherServer)
 	}
-	_, problems, err := checkServer(s.ctx, conn, s.config.GetSlot())
+	_, problems, err := checkServer(s.ctx, conn, s.getOwnSlot())
 	if err := cmp.Or(err, problems.OmitAdvisory().BuildError()); err != nil {
 		return nil, err
 	}
@@ -149,7 +179,7 @@ func (s *session) openControlConnection() (*pgconn.PgConn, error) {
 		return nil, err
 	}
 	_, err = queryText(s.ctx, conn, "SELECT pg_advisory_lock($1)", s.lockKey)
-	return conn, err
+	return conn, cmp.Or(err, s.labelConnection(s.ctx, conn))
 }
 
 // openConnection opens another connection to the session's server.
@@ -159,7 +189,7 @@ func (s *session) openConnection(applicationName string, settings map[string]str
 		return nil, err
 	}
 	s.registerConnection(conn, nil)
-	return conn, s.checkSameServer(s.ctx, conn)
+	return conn, cmp.Or(s.checkSameServer(s.ctx, conn), s.labelConnection(s.ctx, conn))
 }
 
 // registerConnection adds conn to s.connections, and removes replaced, which may be nil.
@@ -187,16 +217,22 @@ func pollUntilZero(ctx context.Context, conn *pgconn.PgConn, query, argument str
 // Resume implements cdc.Session.
 func (s *session) Resume() error {
 	isUpgrade, err := s.recordUpgrade()
-	if err == nil {
-		err = s.prepareSlot()
+	if err == nil && s.prepared == nil {
+		if err = s.prepareSlot(); err == nil {
+			err = s.openConnections()
+		}
+		if err == nil {
+			err = s.writer.terminateEarlierWriters(s.ctx)
+		}
 	}
 	if err != nil {
 		return err
 	}
-	monitorStandbys, err := s.openConnections()
+	monitorStandbys, err := s.createStandbyMonitor()
 	if err != nil {
 		return err
 	}
+	s.watcher.history = s.core.History
 	if err := s.watcher.beginSession(isUpgrade); err != nil {
 		return err
 	}
@@ -204,13 +240,15 @@ func (s *session) Resume() error {
 	s.goroutines.Go(s.sendKeepalives)
 	s.goroutines.Go(func() { s.fail(monitorStandbys()) })
 	s.goroutines.Go(func() { s.fail(s.writer.replaceConnections()) })
+	s.goroutines.Go(s.writer.maintainExtraConnections)
+	s.monitorSlotCopies()
 	s.session.Store(s)
 	return nil
 }
 
 // openConnections opens all but the control connection and the stream's.
-func (s *session) openConnections() (monitorStandbys func() error, err error) {
-	s.watcher = &catalogWatcher{ctx: s.ctx, history: s.core.History, families: s.families, logger: s.logger, publication: s.config.GetSlot(), mappings: &s.mappings}
+func (s *session) openConnections() (err error) {
+	s.watcher = &catalogWatcher{ctx: s.ctx, families: s.families, logger: s.logger, publication: s.config.GetSlot(), mappings: &s.mappings}
 	var opening errgroup.Group
 	openCatalogReader := func(target **catalogReader, settings map[string]string) {
 		opening.Go(func() error {
@@ -228,17 +266,13 @@ func (s *session) openConnections() (monitorStandbys func() error, err error) {
 		openCatalogReader(&added.catalog, readSettings)
 	}
 	opening.Go(s.writer.open)
-	opening.Go(func() (err error) {
-		monitorStandbys, err = s.openStandbyMonitor()
-		return err
-	})
+	opening.Go(s.openSenderReader)
 	opening.Go(func() (err error) {
 		s.cancelProbe.conn, err = s.openConnection(s.getApplicationName(), querySettings)
 		return err
 	})
 	s.markerCatalog, err = newCatalogReader(s.ctx, s.control, s.searchPath, s.config.GetSlot())
-	err = cmp.Or(err, opening.Wait())
-	return monitorStandbys, err
+	return cmp.Or(err, opening.Wait())
 }
 
 // ListReaders implements cdc.Session.

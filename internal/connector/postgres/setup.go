@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/connector/postgres/mapping"
@@ -12,27 +13,47 @@ import (
 
 const setupApplicationName = "lodestar-setup"
 
-// accessQuery describes who uses the table $1. $2 lists the columns to read, or none for all, $3 the
+// accessQuery describes who uses the table $1. $2 lists the columns to read, with * for those that are not generated, $3 the
 // privileges to write, $4 the table and its partitions, $5 is the origin's publication, and $6 lists the schemas to use.
+// $7 lists the key columns, whose defaults no insert uses.
 const accessQuery = `
 SELECT (SELECT string_agg(DISTINCT id::text, ', ') FROM unnest($6::regnamespace[]) AS id WHERE NOT has_schema_privilege(id, 'USAGE')) AS unusableSchemas,
-	NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
-		AND (cardinality($2::name[]) = 0 OR attname = ANY ($2::name[])) AND NOT has_column_privilege(c.oid, attnum, 'SELECT')) AS canSelect,
+	NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+		AND ('*' = ANY ($2::name[]) AND attgenerated = '' OR attname = ANY ($2::name[])) AND NOT has_column_privilege(c.oid, attnum, 'SELECT')) AS canSelect,
+	CASE WHEN c.relkind = 'p' THEN has_column_privilege(c.oid, 'tableoid', 'SELECT') END AS canSelectTableID,
 	(SELECT string_agg(privilege, ', ') FROM unnest($3::text[]) AS privilege
 		WHERE NOT CASE privilege WHEN 'DELETE' THEN has_table_privilege(c.oid, privilege) ELSE has_any_column_privilege(c.oid, privilege) END) AS missingPrivileges,
-	(SELECT min(pubname) FROM pg_publication, pg_get_publication_tables(pubname::text)
-		WHERE pubname <> $5 AND relid = ANY ($4::oid[])) AS otherPublication
+	(SELECT string_agg(DISTINCT s.oid::regclass::text, ', ') FROM pg_attrdef d JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+		JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid AND refclassid = 'pg_class'::regclass JOIN pg_class s ON s.oid = refobjid
+		WHERE adrelid = c.oid AND 'INSERT' = ANY ($3::text[]) AND attname <> ALL ($7::name[])
+		AND CASE WHEN s.relkind = 'S' THEN NOT has_sequence_privilege(s.oid, 'USAGE, UPDATE') END) AS unusableSequences,
+	(SELECT json_agg(other ORDER BY name) FROM (
+		SELECT DISTINCT pubname AS name, to_jsonb(p) ->> 'pubgencols' = 's' AS hasGeneratedColumns,
+			(SELECT array_agg(attname ORDER BY attnum) FROM pg_attribute WHERE attrelid = prrelid AND attnum = ANY (prattrs)) AS columns
+		FROM pg_publication p LEFT JOIN pg_publication_rel ON prpubid = p.oid AND prrelid = ANY ($4::oid[])
+		WHERE pubname <> $5 AND (pubupdate OR pubdelete) AND EXISTS (SELECT FROM pg_get_publication_tables(pubname::text) WHERE relid = ANY ($4::oid[]))
+	) other) AS otherPublications,
+	ARRAY(SELECT relname FROM pg_index JOIN pg_class ON oid = indexrelid
+		WHERE indrelid = ANY ($4::oid[]) AND NOT indisvalid AND starts_with(relname, '` + mapping.IdentityIndexPrefix + `')) AS invalidIndexes
 FROM pg_class c WHERE c.oid = $1`
 
 var writePrivileges = map[string][]string{config.WritesUpdate: {"UPDATE"}, config.WritesAll: {"INSERT", "UPDATE", "DELETE"}}
 
 type accessFacts struct {
-	CanSelect                                            bool
-	UnusableSchemas, MissingPrivileges, OtherPublication string
+	CanSelect, CanSelectTableID        bool
+	UnusableSchemas, MissingPrivileges string
+	UnusableSequences                  string
+	OtherPublications                  []mapping.OtherPublication
+	InvalidIndexes                     []string
 }
 
 // FindProblems checks the server's settings, the mapped tables and the role's privileges.
 func FindProblems(ctx context.Context, settings *config.Postgres) (mapping.Problems, error) {
+	return findProblems(ctx, settings, true)
+}
+
+// findProblems takes a WAL sender only if triesReplication is set. A server with many origin replicas may have none to spare.
+func findProblems(ctx context.Context, settings *config.Postgres, triesReplication bool) (mapping.Problems, error) {
 	searchPath, err := loadSearchPath(ctx, settings)
 	if err != nil {
 		return nil, err
@@ -46,7 +67,7 @@ func FindProblems(ctx context.Context, settings *config.Postgres) (mapping.Probl
 	if err != nil {
 		return nil, err
 	}
-	if server.HasWALSenders {
+	if server.HasWALSenders && triesReplication {
 		checkReplicationLogin(ctx, settings, &server, &problems)
 	}
 	if err := checkStandbyPrivilege(ctx, conn, settings, server.Role, &problems); err != nil {
@@ -85,43 +106,53 @@ func checkReplicationLogin(ctx context.Context, settings *config.Postgres, serve
 
 func checkFamily(ctx context.Context, catalog *catalogReader, seen *observation, family *config.PostgresTable, role string, problems *mapping.Problems) error {
 	table, setup := seen.tables[family.Table], mapping.Setup{Publication: catalog.publication}
-	var keyColumns, readColumns []string
+	var keyColumns []string
 	for _, other := range seen.mappings.families {
 		template, err := other.ParseKeys()
 		if err != nil {
 			return err
 		}
 		if seen.tables[other.Table].ID == table.ID {
-			setup.KeyColumns = append(setup.KeyColumns, template.Columns...)
+			setup.IdentityColumns = append(setup.IdentityColumns, mapping.ListIdentityColumns(&other)...)
 		}
 		if other.Keys == family.Keys {
 			keyColumns = template.Columns
 		}
-		if other.Keys == family.Keys && !family.HasAllColumns() {
-			readColumns = append(append(template.Columns, family.Columns...), family.ValueColumn)
-		}
 	}
+	filter, _ := family.ParseWhere() // NewFamily reports the error.
+	readColumns := slices.Concat(mapping.ListIdentityColumns(family), family.Columns, []string{family.ValueColumn}, filter.ListColumns())
 	var access accessFacts
 	root := table.FindMember(table.ID)
 	if root != nil {
 		err := queryObject(ctx, catalog.conn, &access, accessQuery, fmt.Sprint(table.ID), mapping.FormatArray(readColumns),
-			mapping.FormatArray(writePrivileges[family.GetWrites()]), mapping.FormatNumbers(table.ListMemberIDs()), catalog.publication, mapping.FormatArray(root.ListSchemas(keyColumns)))
+			mapping.FormatArray(writePrivileges[family.GetWrites()]), mapping.FormatNumbers(table.ListMemberIDs()), catalog.publication, mapping.FormatArray(root.ListSchemas(keyColumns)), mapping.FormatArray(keyColumns))
 		if err != nil {
 			return err
 		}
 		name := root.GetQualifiedName()
 		problems.Require(access.UnusableSchemas == "", "GRANT USAGE ON SCHEMA "+access.UnusableSchemas+" TO "+role, "role %s may not use schema %s", role, access.UnusableSchemas)
 		problems.Require(access.CanSelect, "GRANT SELECT ON "+name+" TO "+role, "role %s may not read %s", role, name)
+		problems.Require(!access.CanSelect || access.CanSelectTableID || !table.HasSubpartitions(), "GRANT SELECT (tableoid) ON "+name+" TO "+role,
+			"role %s may not read the column tableoid of %s, which has sub-partitions", role, name)
 		if access.MissingPrivileges != "" {
 			problems.Add(mapping.Problem{
 				Description: fmt.Sprintf("role %s may not write %s as writes = %q allows", role, name, family.Writes),
 				Statement:   "GRANT " + access.MissingPrivileges + " ON " + name + " TO " + role, IsAdvisory: true,
 			})
 		}
+		if access.UnusableSequences != "" {
+			problems.Add(mapping.Problem{
+				Description: fmt.Sprintf("role %s may not use the sequences of the defaults that an insert into %s needs", role, name),
+				Statement:   "GRANT USAGE ON SEQUENCE " + access.UnusableSequences + " TO " + role, IsAdvisory: true,
+			})
+		}
 	}
-	setup.OtherPublication = access.OtherPublication
+	setup.OtherPublications, setup.InvalidIndexes = access.OtherPublications, access.InvalidIndexes
 	_, tableProblems := mapping.NewFamily(family, table, setup)
 	problems.Add(tableProblems...)
+	if tableProblems.HasStatements() {
+		table.AdviseGeneratedColumns(problems, &setup, readColumns)
+	}
 	return nil
 }
 
@@ -132,28 +163,39 @@ func CheckReady(ctx context.Context, settings *config.Postgres) error {
 }
 
 // ApplyStatements runs the statements of problems as the role of adminURL, or of settings if that
-// is empty. Those that are not advisory run first, in one transaction.
+// is empty. The concurrent ones run first, then the required ones in one transaction, and then the advisory ones.
 func ApplyStatements(ctx context.Context, settings *config.Postgres, adminURL string, problems mapping.Problems) error {
 	if adminURL != "" {
 		settings = &config.Postgres{URL: adminURL}
 	}
-	required, advisory := []string{"BEGIN"}, []string(nil)
+	var concurrent, advisory []string
+	// A statement that waits for a table's lock blocks every later query of the table.
+	required := []string{"SET lock_timeout = '2s'", "BEGIN"}
 	for _, problem := range problems {
 		switch {
 		case problem.Statement == "":
 			return fmt.Errorf("%s; no statement was run", problem.Description)
+		case problem.IsManual:
+			return fmt.Errorf("%s; only you can accept the cost of %s, so no statement was run: run the statements in their order yourself", problem.Description, problem.Statement)
+		case problem.IsConcurrent:
+			concurrent = append(concurrent, problem.Statement)
 		case problem.IsAdvisory:
 			advisory = append(advisory, problem.Statement)
 		default:
 			required = append(required, problem.Statement)
 		}
 	}
-	// A statement that waits for a table's lock blocks every later query of the table.
-	conn, err := connectToPrimary(ctx, settings, setupApplicationName, extendQuerySettings(map[string]string{"lock_timeout": "2s"}))
+	conn, err := connectToPrimary(ctx, settings, setupApplicationName, querySettings)
 	if err != nil {
 		return err
 	}
 	defer closeConnection(conn)
+	for _, statement := range concurrent {
+		// It has no timeout: it reads the table, and waits for every older transaction.
+		if err := conn.Exec(ctx, statement).Close(); err != nil {
+			return fmt.Errorf("%s: %w; no later statement was run", statement, err)
+		}
+	}
 	for _, statement := range append(required, "COMMIT") {
 		if _, err := queryText(ctx, conn, statement); err != nil {
 			return fmt.Errorf("%s: %w; the transaction was rolled back", statement, err)

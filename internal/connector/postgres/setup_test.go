@@ -26,9 +26,9 @@ func TestUnusableTablesAreNamed(t *testing.T) {
 		CREATE TABLE fractional (id numeric PRIMARY KEY);
 		CREATE TABLE computed (source int, id int GENERATED ALWAYS AS (source) STORED UNIQUE)`, "wal_level = replica")
 	for table, expected := range map[string]string{
-		"products": "wal_level is replica", "missing": "does not exist", "a_view": "not a logged table", "unlogged": "not a logged table",
+		"products": "wal_level is replica", "missing": "does not exist", "a_view": "views are unsupported", "unlogged": "not a logged table",
 		"secured": "row security", "parent": "inheritance children", "part": "is a partition", "deferred": "no unique index", "partial": "no unique index",
-		"pair": "no unique index", "fractional": "has type numeric", "computed": `no column "id" that is not generated`, "products; SELECT 1": `"products; SELECT 1"`,
+		"pair": "no unique index", "fractional": "has type numeric", "computed": "generated", "products; SELECT 1": `"products; SELECT 1"`,
 		"naming": "regclass",
 	} {
 		f.config.Tables = []config.PostgresTable{{Keys: "k:*", Table: table, KeyColumn: "id", Columns: allColumns}}

@@ -95,6 +95,7 @@ func (f *testFleet) startSmartShutdown(standby *postgrestest.Server) *pgconn.PgC
 }
 
 func TestPromotionDuringASmartShutdownStopsProgress(t *testing.T) {
+	t.Parallel()
 	for name, restartsOrigin := range map[string]bool{"same session": false, "new session": true} {
 		t.Run(name, func(t *testing.T) {
 			f := startFleet(t, productsSchema, priceTable)
@@ -104,8 +105,10 @@ func TestPromotionDuringASmartShutdownStopsProgress(t *testing.T) {
 			if restartsOrigin {
 				f.stopOrigin()
 				f.startOrigin()
+				f.waitForStatus(formatHostTarget(standby) + `": the origin cannot query it`)
+			} else {
+				f.expectValue("price:{1}", "1.00")
 			}
-			f.expectValue("price:{1}", "1.00")
 			f.executeOn(application, "SELECT pg_promote()")
 			f.expectNoProgress()
 		})

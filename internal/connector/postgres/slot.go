@@ -42,7 +42,12 @@ func (f *slotFacts) findDiscontinuity(resumed cdc.Cursor) string {
 
 // prepareSlot makes the slot continue the cursor, or else abandons the history and sets startLSN. It creates and drops the slot as the login, which alone needs REPLICATION.
 func (s *session) prepareSlot() error {
-	control, history, slot := s.control, s.core.History, s.config.GetSlot()
+	control, history, slot := s.control, s.core.History, s.getOwnSlot()
+	if start := history.GetCursor().GetStart(); start != 0 {
+		if err := s.adoptSlot(pglogrepl.LSN(start)); err != nil {
+			return err
+		}
+	}
 	var facts slotFacts
 	if err := queryObject(s.ctx, control, &facts, slotQuery, slot); err != nil {
 		return err
@@ -91,6 +96,9 @@ func (l *lineage) restoreCursor(saved cdc.Cursor, server *probeResult, facts *sl
 
 // RecordContinuity implements cdc.Stream. It commits a record at each change of the timeline, so that the log exposes a copy of the directory from before it.
 func (s *stream) RecordContinuity() error {
+	if s.session.hasContinuity = true; s.session.prepared != nil {
+		return nil // The lineage has its server.
+	}
 	stored, server := s.session.lineage, &s.session.server
 	var previous serverIdentity
 	if err := stored.applyChange(func(l *lineage) { previous = l.followed }); err != nil {
@@ -137,16 +145,17 @@ func (s *session) handleStreamError(err error) error {
 	return s.abandonHistory(err.Error())
 }
 
-// DropSlot drops the origin's replication slot, if it exists. The next origin that starts, of any fleet, creates another after a gap.
+// DropSlot drops the replication slots of all of the origin's replicas. The next origin that starts, of any fleet, creates another after a gap.
 func DropSlot(ctx context.Context, settings *config.Postgres) error {
 	conn, err := connectToPrimary(ctx, settings, setupApplicationName, querySettings)
 	if err != nil {
 		return err
 	}
 	defer closeConnection(conn)
-	const dropQuery = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1 AND database = current_database() AND plugin = 'pgoutput' AND " + resetRoleCondition
+	// A slot that is in use fails the statement before any is dropped.
+	const dropQuery = "SELECT count(pg_drop_replication_slot(slot_name)::text) FROM (SELECT slot_name FROM " + fleetSlotsView + " ORDER BY active DESC) ordered WHERE " + resetRoleCondition
 	if _, err = queryText(ctx, conn, dropQuery, settings.GetSlot()); hasCode(err, codeObjectInUse) {
-		return fmt.Errorf("%w: stop the origin first", err)
+		return fmt.Errorf("%w: stop the origin first, with all of its replicas", err)
 	} else if err != nil {
 		return err
 	}

@@ -5,10 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/rowstore"
@@ -39,17 +43,6 @@ func loadSlotClaim(store *rowstore.Store, slot string) (claim rowstore.SlotClaim
 	return claim, isSaved || state != nil || store.GetLogID().IsReplacement(), errors.Join(err, stateErr)
 }
 
-// noSlot is the slot of a fleet that is known to have used none. PostgreSQL allows no such name.
-const noSlot = "-"
-
-// saveRefusal keeps a later create-log from giving the refused store the owner's ID, or a history that it lacks.
-func saveRefusal(store *rowstore.Store, claim rowstore.SlotClaim, hasHistory bool) error {
-	if !hasHistory {
-		claim.Slot = cmp.Or(claim.Slot, noSlot)
-	}
-	return store.SaveSlotClaim(claim)
-}
-
 // claimSlot records that the slot is this fleet's. If it is another's, it ends the process.
 // It precedes every statement that affects the slot or its consumer.
 func (s *session) claimSlot(control *pgconn.PgConn) error {
@@ -62,7 +55,6 @@ func (s *session) claimSlot(control *pgconn.PgConn) error {
 		return err
 	}
 	if err := stored.checkOwner(claim.FleetID, hasHistory); err != nil {
-		err = errors.Join(err, saveRefusal(s.store, claim, hasHistory))
 		err = fmt.Errorf("slot %s: %w; set another origin.postgres.slot or, if no other fleet needs this one, release it with lodestar postgres-setup --drop-slot", s.config.GetSlot(), err)
 		s.core.RunInTurn(func(server *host.Host) { server.Fail(err) })
 		return err
@@ -95,26 +87,58 @@ func releaseSlot(ctx context.Context, conn *pgconn.PgConn, slot string) error {
 	return stored.replaceRecord(ctx, conn, released)
 }
 
-// loadSlotOwner returns the fleet that the slot's record names, or 0.
-func loadSlotOwner(ctx context.Context, settings *config.Postgres) (rowstore.FleetID, error) {
+// slotReleaseTimeout allows for the walsender of an origin that has just stopped.
+const slotReleaseTimeout = 3 * time.Second
+
+// decideSlotClaim returns the claim for the stopped origin of shard in directory to keep under a new log, and changes nothing.
+// Nothing tells a lost or old directory from another fleet's, so only isAdopting gives it the identity of the slot's owner.
+func decideSlotClaim(ctx context.Context, settings *config.Postgres, fs vfs.FS, directory string, shard keyspace.Shard, isAdopting bool) (claim rowstore.SlotClaim, _ error) {
+	slot, hasHistory := settings.GetSlot(), false
+	err := rowstore.ReadStore(fs, directory, shard, func(store *rowstore.Store) (err error) {
+		claim, hasHistory, err = loadSlotClaim(store, slot)
+		return err
+	})
+	if err != nil && !errors.Is(err, rowstore.ErrNoDatabase) {
+		return claim, err
+	}
 	conn, err := connectToPrimary(ctx, settings, setupApplicationName, querySettings)
 	if err != nil {
-		return 0, err
+		return claim, err
 	}
 	defer closeConnection(conn)
-	stored, err := loadSlotRecord(ctx, conn, settings.GetSlot())
-	return stored.fleetID, err
+	stored, err := loadSlotRecord(ctx, conn, slot)
+	if err != nil || stored.Text != nil && stored.fleetID == claim.FleetID {
+		return claim, err
+	}
+	if stored.checkOwner(claim.FleetID, hasHistory) != nil && !isAdopting {
+		return claim, fmt.Errorf("slot %s: %w, or %s is not its owner's last directory: for the owner, repeat with --adopt-slot; for a second fleet, set another origin.postgres.slot", slot, errForeignSlot, directory)
+	}
+	if isAdopting && (stored.Text != nil || claim.FleetID != 0) {
+		claim = rowstore.SlotClaim{FleetID: cmp.Or(stored.fleetID, claim.FleetID), Slot: slot}
+	}
+	return claim, awaitInactiveSlot(ctx, conn, slot)
 }
 
-// keepFleetID precedes the binding of store to a new log. A store takes the ID of the slot's owner if it replaces a lost one,
-// or if it has a position but no saved ID: that is a backup from 774188c, whose log may precede the one that named the fleet.
-func keepFleetID(store *rowstore.Store, serverProbe *ServerProbe) error {
-	claim, isSaved, err := store.LoadSlotClaim()
-	if claim.FleetID == 0 || !isSaved && !serverProbe.anchor.IsZero() {
-		claim.FleetID = cmp.Or(serverProbe.slotOwner, claim.FleetID)
+// awaitInactiveSlot fails if a consumer keeps the slot of any replica, which cannot be the stopped origin.
+func awaitInactiveSlot(ctx context.Context, conn *pgconn.PgConn, slot string) error {
+	for deadline := time.Now().Add(slotReleaseTimeout); ; {
+		processID, err := queryText(ctx, conn, "SELECT active_pid FROM "+fleetSlotsView+" WHERE active", slot)
+		if err != nil || processID == "" {
+			return err
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("slot %s: %w: PostgreSQL's process %s streams it; set another origin.postgres.slot or, if that serves this fleet's lost origin, wait for wal_sender_timeout", slot, errForeignSlot, processID)
+		}
+		if err := clock.Sleep(ctx, 50*time.Millisecond); err != nil {
+			return err
+		}
 	}
-	if err != nil || claim.FleetID == 0 {
-		return err
+}
+
+// saveSlotClaim precedes the binding of directory to a new log, whose ID would otherwise become the fleet's.
+func saveSlotClaim(fs vfs.FS, directory string, shard keyspace.Shard, claim rowstore.SlotClaim) error {
+	if claim.FleetID == 0 {
+		return nil
 	}
-	return store.SaveSlotClaim(claim)
+	return rowstore.AccessStore(fs, directory, shard, func(store *rowstore.Store) error { return store.SaveSlotClaim(claim) })
 }

@@ -43,7 +43,7 @@ func (f *testFleet) runOtherFleet(prepareStore func(vfs.FS)) (failure error) {
 	defer f.startRole(newAddress("other-origin"), func(loop *rpc.Loop, logger *slog.Logger) (_ rpc.Handler, _ func(), err error) {
 		started, err = Start(loop, host.Options{
 			Options: origin.Options{Logs: []rpc.Address{otherLog}, Budget: f.budget, OnFatal: func(err error) { failures <- err }, Logger: logger, Registerer: prometheus.NewRegistry()},
-			FS:      disk, Directory: "/origin", StartedAt: time.Now(),
+			FS:      disk, Directory: "/origin", GetWallTime: time.Now,
 		}, new(*f.config))
 		return started, func() { f.requireNoError(started.Close()) }, err
 	})()
@@ -70,6 +70,7 @@ func (f *testFleet) stopOriginAndAwaitSlot() {
 }
 
 func TestSecondFleetTouchesNothing(t *testing.T) {
+	t.Parallel()
 	for name, statement := range map[string]string{"record": "SELECT 1", "no record, as under 774188c": removeSlotRecord} {
 		t.Run(name, func(t *testing.T) {
 			f := startFleet(t, productsSchema, priceTable)
@@ -118,23 +119,6 @@ func TestReleasedSlotGoesToTheNextFleet(t *testing.T) {
 	}
 }
 
-func TestCreateLogTakesTheSlotOnlyForALostDirectory(t *testing.T) {
-	f := startFleet(t, productsSchema, priceTable)
-	f.expectValue("price:{1}", "1.00")
-	f.stopOriginAndAwaitSlot()
-	saveServerProbe := func(disk vfs.FS) {
-		serverProbe, err := ProbeServers(f.Context(), f.config)
-		f.requireNoError(err)
-		f.requireNoError(SaveServerProbe(disk, "/origin", 0, serverProbe))
-	}
-	f.expectOtherFleetRefused(func(disk vfs.FS) {
-		_, err := rowstore.BindLog(disk, "/origin", keyspace.NewLogID(11, true))
-		f.requireNoError(err)
-		saveServerProbe(disk)
-	})
-	f.requireNoError(f.runOtherFleet(saveServerProbe))
-}
-
 // Each role has its own record, so the second fleet finds none.
 func TestFleetOfAnotherSlotDoesNotTakeASlotWithoutARecord(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
@@ -155,41 +139,6 @@ func TestFleetOfAnotherSlotDoesNotTakeASlotWithoutARecord(t *testing.T) {
 		}
 		return nil
 	}))
-}
-
-// Release 774188c saves no fleet ID, so the ID of a backup's log can differ from the one that the upgraded fleet has recorded.
-func TestCreateLogTakesTheSlotForABackupWithoutAFleetID(t *testing.T) {
-	f := startFleet(t, productsSchema, priceTable)
-	f.expectValue("price:{1}", "1.00")
-	f.stopOriginAndAwaitSlot()
-	serverProbe, err := ProbeServers(f.Context(), f.config)
-	f.requireNoError(err)
-	f.requireNoError(serverProbe.LoadAnchor(f.disk, "/origin", 0))
-	f.requireNoError(f.runOtherFleet(func(disk vfs.FS) {
-		_, err := rowstore.BindLog(disk, "/origin", keyspace.NewLogID(11, true))
-		f.requireNoError(errors.Join(err, SaveServerProbe(disk, "/origin", 0, serverProbe)))
-	}))
-}
-
-func TestRefusedFleetIsStillRefusedAfterCreateLog(t *testing.T) {
-	for name, statement := range map[string]string{"record": "SELECT 1", "no record, as under 774188c": removeSlotRecord} {
-		t.Run(name, func(t *testing.T) {
-			f := startFleet(t, productsSchema, priceTable)
-			f.expectValue("price:{1}", "1.00")
-			f.stopOriginAndAwaitSlot()
-			f.execute(statement)
-			serverProbe, err := ProbeServers(f.Context(), f.config)
-			f.requireNoError(err)
-			f.requireNoError(serverProbe.LoadAnchor(f.disk, "/origin", 0)) // A directory of 774188c has a position.
-			var refusedDisk vfs.FS
-			f.expectOtherFleetRefused(func(disk vfs.FS) { refusedDisk = disk })
-			f.expectOtherFleetRefused(func(disk vfs.FS) {
-				f.requireNoError(disk.RemoveAll("/origin"))
-				_, err := vfs.Clone(refusedDisk, disk, "/origin", "/origin")
-				f.requireNoError(errors.Join(err, SaveServerProbe(disk, "/origin", 0, serverProbe)))
-			})
-		})
-	}
 }
 
 func TestStoredSlotRecordIsRead(t *testing.T) {

@@ -15,7 +15,7 @@ const slotRecordFormat = "lodestar slot of fleet %016x, released %5t, budget %02
 
 // slotRecordQuery finds the record of the slot $1. Its OID is a hash, so that a role with many large objects needs no scan.
 const slotRecordQuery = `
-SELECT id, EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1) AS hasSlot,
+SELECT id, EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1::text) OR EXISTS (SELECT FROM ` + fleetSlotsView + `) AS hasSlot,
 	(SELECT CASE WHEN pg_get_userbyid(lomowner) = current_user THEN encode(lo_get(oid, 0, 256), 'escape') ELSE '' END
 		FROM pg_largeobject_metadata WHERE oid = id::oid) AS text
 FROM (SELECT ('x' || left(encode(sha256(convert_to($1 || ' ' || current_user, 'UTF8')), 'hex'), 8))::bit(32)::int8 | 2147483648) hash(id)`

@@ -37,8 +37,9 @@ func (f *testFleet) pausePostmaster(server *postgrestest.Server) func() {
 	return func() { f.requireNoError(syscall.Kill(processID, syscall.SIGCONT)) }
 }
 
-// The origin's link to an identified standby carries no evidence, however slow it is, and whenever the origin runs.
-func TestSlowLinkToAStandbyFailsNoProofAndHidesNoPromotion(t *testing.T) {
+// A link that is slower than a marker's timeout is an outage of the standby, until that is withdrawn.
+func TestSlowLinkToAStandbyHidesNoPromotion(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{750 * time.Millisecond, 3500 * time.Millisecond, testTimeout} {
 		t.Run(delay.String(), func(t *testing.T) {
 			f := startFleet(t, productsSchema, priceTable)
@@ -46,14 +47,24 @@ func TestSlowLinkToAStandbyFailsNoProofAndHidesNoPromotion(t *testing.T) {
 			proxy := f.listBehindProxy(standby)
 			f.startOrigin()
 			f.expectValue("price:{1}", "1.00")
-			proxy.delay.Store(int64(delay))
+			target := f.connector.standbyPolicy.Load().listAddresses()[1]
+			f.waitUntilPromotable(target)
+			if proxy.delay.Store(int64(delay)); delay > cdc.EvidenceTimeout {
+				f.waitForStatus(target)
+				f.withdrawStandby(target)
+			}
 			f.expectProgressFor(cdc.EvidenceTimeout)
 			f.stopOrigin()
 			f.startOrigin()
 			f.expectValue("price:{1}", "1.00")
 			f.expectProgressFor(cdc.EvidenceTimeout)
+			_, err := f.origin.RestoreStandby(target)
+			f.requireNoError(err)
 			f.promoteStandby(standby)
 			f.expectNoProgress()
+			f.stopOrigin()
+			f.startOrigin()
+			f.expectLastingRefusal()
 		})
 	}
 }
@@ -77,7 +88,7 @@ func TestUnfencedFormerPrimaryIsRefusedWhileItsSuccessorIsUnreachable(t *testing
 	proxy := f.listBehindProxy(successor)
 	f.startOrigin()
 	f.expectValue("price:{1}", "1.00")
-	proxy.target.Store(new(postgrestest.Server))
+	proxy.disconnectTarget()
 	f.promoteStandby(successor)
 	for range 2 {
 		f.expectNoProgress()

@@ -16,7 +16,7 @@ func (id transactionID) precedes(other transactionID) bool { return int32(id-oth
 
 // transactionSnapshot is a pg_snapshot.
 type transactionSnapshot struct {
-	xmax       transactionID
+	xmin, xmax transactionID
 	inProgress []transactionID
 }
 
@@ -37,7 +37,7 @@ func parseSnapshot(text string) (transactionSnapshot, error) {
 	if err != nil || len(ids) < 2 {
 		return transactionSnapshot{}, fmt.Errorf("snapshot is %q, expected xmin:xmax:xip_list", text)
 	}
-	return transactionSnapshot{xmax: ids[1], inProgress: ids[2:]}, nil
+	return transactionSnapshot{xmin: ids[0], xmax: ids[1], inProgress: ids[2:]}, nil
 }
 
 // hasEnded reports whether the transaction was aborted, or its commit visible, when the snapshot was taken.

@@ -1,214 +1,163 @@
 package postgres
 
 import (
-	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
-	"slices"
 	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
-	"golang.org/x/sync/errgroup"
 
-	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/origin/cdc"
 )
 
 const (
-	// hostProbeInterval is the period at which runProbes looks for a reason to probe.
-	hostProbeInterval = 250 * time.Millisecond
-	// unlistedProbeInterval is the period of the probes for which no request waits.
-	unlistedProbeInterval = 2 * time.Second
-	// upstreamLookupTimeout bounds the delay of a probe by a host name that only the standby can resolve.
-	upstreamLookupTimeout = 500 * time.Millisecond
+	hostApplicationName = "lodestar-standby-check"
+	// hostQueryTimeout is the silence after which the connection to a host is replaced.
+	hostQueryTimeout = maxDialOutage
 )
 
-// receiverQuery derives the name that sendersQuery shows for this server. A receiver lists its parameters in conninfo
-// unquoted and in libpq's order. After a change of timeline, conninfo is primary_conninfo as it was written instead.
-const receiverQuery = `
-SELECT pg_is_in_recovery() AS isStandby, pg_has_role('pg_read_all_stats', 'USAGE') AS canSeeReceiver, received_tli AS timeline, flushed_lsn - '0/0' AS flushedLSN,
-	sender_host AS senderHost, sender_port AS senderPort,
-	coalesce(nullif(current_setting('primary_slot_name'), ''), (regexp_match(conninfo, ' application_name=(.*) fallback_application_name='))[1],
-		btrim((regexp_match(conninfo, '\mapplication_name\s*=\s*(''[^'']*''|[^\s&]+)'))[1], ''''), nullif(current_setting('cluster_name'), ''), 'walreceiver')::name AS name
-FROM (SELECT) single LEFT JOIN pg_stat_wal_receiver ON status = 'streaming'`
+// prepareReportStatement prepares the query of a hostReport. A replication connection lacks the extended protocol.
+const prepareReportStatement = `
+PREPARE report AS SELECT to_json(report) FROM (
+	SELECT server.*, pg_has_role('pg_read_all_stats', 'USAGE') AS canSeeReceiver,
+		receiver.pid AS receiverID, received_tli AS receivedTimeline, flushed_lsn - '0/0' AS flushedLSN, ` + sendersSubquery + ` AS senders,
+		sender_host AS upstreamHost, sender_port AS upstreamPort,
+		coalesce(CASE WHEN slot_name = current_setting('primary_slot_name') THEN nullif(slot_name, '') END,
+			substring(conninfo FROM ' application_name=(\S*)'), substring(conninfo FROM ' fallback_application_name=(\S*)')) AS senderName
+	FROM (` + identityQuery + `) server LEFT JOIN pg_stat_get_wal_receiver() receiver ON status = 'streaming') report`
 
-var errUnpromotableHost = errors.New("a standby in url is promotable: remove it from url or from unpromotable_standbys")
+// hostSettings select a replication connection, because a smart shutdown waits for any other kind, and max_connections limits it.
+var hostSettings = extendQuerySettings(map[string]string{"replication": "database"})
 
-// hostReport is what one address of a host in url says about its server.
-type hostReport struct {
-	probeResult
-	receiver struct {
-		IsStandby, CanSeeReceiver bool
-		// Timeline and FlushedLSN are 0 unless it streams.
-		Timeline   uint32
-		FlushedLSN pglogrepl.LSN
-		Name       string
-		// SenderHost and SenderPort are where the receiver has connected.
-		SenderHost string
-		SenderPort uint16
-	}
-	// senderAddresses are those to which SenderHost resolves at the origin.
-	senderAddresses []string
+var (
+	errStandbyDetached = errors.New("it is not streaming from the primary")
+	errStandbyBehind   = errors.New("it has not flushed the primary's WAL")
+)
+
+// standbyPolicy is what the config says about standbys. It is immutable.
+type standbyPolicy struct {
+	// hosts are those of url, by their addresses in that order.
+	hosts        []endpoint
+	unpromotable []string
 }
 
-func probeReceiver(ctx context.Context, c *config.Postgres, target endpoint) (report hostReport) {
-	conn, err := openProbeConnection(ctx, c, target)
+func newStandbyPolicy(c *config.Postgres) (*standbyPolicy, error) {
+	options, err := parseURL(c, c.URL, probeApplicationName, nil)
 	if err != nil {
-		return hostReport{probeResult: probeResult{endpoint: target, err: err}}
+		return nil, err
 	}
-	defer closeConnection(conn)
-	if report.probeResult = queryIdentity(ctx, conn, target); report.err == nil {
-		report.err = queryObject(ctx, conn, &report.receiver, receiverQuery)
+	policy := &standbyPolicy{unpromotable: c.UnpromotableStandbys}
+	for _, entry := range listHostEntries(options) {
+		addOnce(&policy.hosts, endpoint{host: entry.Host, port: entry.Port})
 	}
-	if upstream := (endpoint{host: report.receiver.SenderHost, port: report.receiver.SenderPort}); upstream.host != "" {
-		report.senderAddresses = []string{upstream.String()}
-		if network, _ := pgconn.NetworkAddress(upstream.host, upstream.port); network != "unix" {
-			ctx, cancel := context.WithTimeout(ctx, upstreamLookupTimeout)
-			defer cancel()
-			addresses, _ := net.DefaultResolver.LookupHost(ctx, upstream.host) // checkUpstream rejects an unresolved host.
-			for _, upstream.address = range addresses {
-				report.senderAddresses = append(report.senderAddresses, upstream.String())
-			}
-		}
+	return policy, nil
+}
+
+func (p *standbyPolicy) listAddresses() (addresses []string) {
+	for _, host := range p.hosts {
+		addresses = append(addresses, host.formatHost())
+	}
+	return addresses
+}
+
+// hostReport is what the server behind a host of url says about itself in one statement, unless err is set.
+type hostReport struct {
+	probeResult
+	IsStandby, CanSeeReceiver bool
+	// ReceiverID is the process ID of its WAL receiver. It, ReceivedTimeline and FlushedLSN are 0 unless the server streams.
+	ReceiverID       int64
+	ReceivedTimeline uint32
+	FlushedLSN       pglogrepl.LSN
+	// SenderName is the walSender.Name that the receiver asked for, up to the first space.
+	SenderName string
+	// UpstreamHost and UpstreamPort are the entry of primary_conninfo to which the receiver connected.
+	UpstreamHost string
+	UpstreamPort uint16
+	// Senders are those of the standbys that cascade from it.
+	Senders walSenders
+	// askedLSN is a position that the primary had before the query was sent.
+	askedLSN pglogrepl.LSN
+	// detachment is nil unless the server replied without a receiver.
+	detachment *detachment
+	// aliveUnixMicro is NowUnixMicro of the run's first report since the primary's senders changed, so that storing it takes few writes.
+	aliveUnixMicro int64
+	// hasFailedDial is guarded by the monitor's mutex.
+	hasFailedDial bool
+}
+
+func (r *hostReport) isStandbyOf(primary serverIdentity) bool {
+	return r.err == nil && r.IsStandby && r.SystemID == primary.SystemID
+}
+
+// checkStreaming returns nil if the server is in recovery, and receives the timeline of primary.
+func (r *hostReport) checkStreaming(primary serverIdentity) error {
+	switch {
+	case r.err != nil:
+		return r.err
+	case !r.isStandbyOf(primary):
+		return fmt.Errorf("%v is another primary, or of another system", &r.probeResult)
+	case !r.CanSeeReceiver:
+		return errHiddenSender
+	case r.ReceivedTimeline != primary.Timeline:
+		return errStandbyDetached
+	default:
+		return nil
+	}
+}
+
+// hostReader asks one host of url for its reports. The connection stays with one server, even if the address moves.
+type hostReader struct {
+	config *config.Postgres
+	host   endpoint
+	// conn is nil until the first report, and after a failure.
+	conn *pgconn.PgConn
+	// slotCopies, unless nil, is updated with the first report after slotCopyDueAt.
+	slotCopies    *slotCopies
+	slotCopyDueAt time.Time
+}
+
+func (r *hostReader) readReport(ctx context.Context) *hostReport {
+	report := &hostReport{probeResult: probeResult{endpoint: r.host}}
+	if err := r.queryReport(ctx, report); err != nil {
+		r.disconnect()
+		return &hostReport{probeResult: probeResult{endpoint: r.host, err: fmt.Errorf("the origin cannot query it: %w", err)}}
 	}
 	return report
 }
 
-// checkUpstream fails if the server may cascade, so that the senders of its name in listing may all belong to other standbys.
-// Any standby can have a default name, so such a name alone does not show that the server streams from the primary.
-func (r *hostReport) checkUpstream(listing *senderListing) error {
-	hasDefaultName := slices.ContainsFunc(listing.selectSenders(r.receiver.Name), func(sender walSender) bool { return sender.HasDefaultName && !sender.HasSlot })
-	if !hasDefaultName || r.receiver.SenderHost == "" || slices.ContainsFunc(r.senderAddresses, func(address string) bool { return slices.Contains(listing.primaryAddresses, address) }) {
-		return nil
+func (r *hostReader) queryReport(ctx context.Context, report *hostReport) (err error) {
+	statement, readsSlotCopy := "EXECUTE report", r.slotCopies != nil && time.Now().After(r.slotCopyDueAt)
+	if readsSlotCopy {
+		statement = formatSlotCopyQuery(r.config.GetSlot()) + "; " + statement
 	}
-	return fmt.Errorf("it has the default name %q and streams from %v, which is not a known address of the primary %q, so another standby could acknowledge for it: "+
-		"give it its own slot or application_name, or remove it from url if it cascades", r.receiver.Name, endpoint{host: r.receiver.SenderHost, port: r.receiver.SenderPort}, listing.primaryAddresses)
-}
-
-// checkStreaming returns nil if the server is a standby that has received WAL through one of its name's senders in listing.
-func (r *hostReport) checkStreaming(primary serverIdentity, listing *senderListing, policy *standbyPolicy) error {
-	senders := listing.selectSenders(r.receiver.Name)
-	switch {
-	case r.err != nil:
-		return r.err
-	case !r.receiver.IsStandby || r.SystemID != primary.SystemID:
-		return fmt.Errorf("%v is another primary, or of another system", &r.probeResult)
-	case !r.receiver.CanSeeReceiver:
-		return errHiddenSender
-	case slices.Contains(policy.unpromotable, r.receiver.Name):
-		return fmt.Errorf("its name is %q, and %w", r.receiver.Name, errUnpromotableHost)
-	case r.receiver.Timeline != primary.Timeline:
-		return errStandbyDetached
-	case len(senders) == 0:
-		return fmt.Errorf("the primary has no standby named %q: it is catching up, or streams from another standby", r.receiver.Name)
-	case r.receiver.FlushedLSN <= senders.getJoinedLSN():
-		return errStandbyBehind
-	default:
-		return r.checkUpstream(listing)
-	}
-}
-
-// runProbes asks the other hosts of url who they are. That identifies the standby behind a new WAL sender, and
-// finds the successor while a standby is missing. No request depends on the absence of a reply.
-func (m *standbyMonitor) runProbes(ctx context.Context) error {
-	goroutines, ctx := errgroup.WithContext(ctx)
-	var demands []chan struct{}
-	// A silent host delays the probes of no other.
-	for _, address := range m.getPolicy().hosts {
-		if address != m.primary.endpoint.formatHost() {
-			demand := make(chan struct{}, 1)
-			demands = append(demands, demand)
-			goroutines.Go(func() error { return m.runHostProbes(ctx, address, demand) })
-		}
-	}
-	for {
-		select {
-		case <-m.probeDemand:
-		case <-time.After(hostProbeInterval):
-		case <-ctx.Done():
-			return cmp.Or(goroutines.Wait(), ctx.Err())
-		}
-		for _, demand := range demands {
-			signalDemand(demand)
-		}
-	}
-}
-
-func (m *standbyMonitor) runHostProbes(ctx context.Context, address string, demand chan struct{}) error {
-	var probedAt time.Time
-	for delay := cdc.MarkerInterval; ; {
-		select {
-		case <-demand:
-		case <-ctx.Done():
-			return nil
-		}
-		m.mutex.Lock()
-		listing := m.listing
-		m.mutex.Unlock()
-		if listing == nil {
-			continue
-		}
-		var isUnverified, mayHaveRejoined bool
-		err := m.lineage.applyChange(func(l *lineage) {
-			isUnverified = slices.Contains(l.standbys.listUnverifiedHosts(listing, m.getPolicy()), address)
-			mayHaveRejoined = !isUnverified && l.standbys.mayHaveRejoined(l.standbys.findHost(address))
+	if r.conn == nil {
+		r.conn, err = connect(ctx, r.config, r.config.URL, hostApplicationName, hostSettings, r.host.restrictOptions, func(options *pgconn.Config) {
+			options.ValidateConnect, options.AfterConnect = nil, nil // A standby runs no login trigger.
 		})
 		if err != nil {
 			return err
 		}
-		if !isUnverified && len(m.listMissing(hostProbeInterval)) == 0 && (!mayHaveRejoined || time.Since(probedAt) < unlistedProbeInterval) {
-			delay = cdc.MarkerInterval
-			continue
-		}
-		m.requestMarker()
-		if err := m.probeHost(ctx, address, listing); err != nil {
-			return err
-		}
-		probedAt = time.Now()
-		_ = clock.Sleep(ctx, delay) // The select returns.
-		delay = min(2*delay, hostProbeInterval)
+		statement = prepareReportStatement + "; " + statement
 	}
+	ctx, cancel := context.WithTimeout(ctx, hostQueryTimeout)
+	defer cancel()
+	results, err := r.conn.Exec(ctx, statement).ReadAll()
+	if err != nil {
+		return err
+	}
+	if readsSlotCopy {
+		r.slotCopies.recordResult(r.host.formatHost(), string(results[len(results)-2].Rows[0][0]))
+		r.slotCopyDueAt = time.Now().Add(slotCopyPollInterval)
+	}
+	return json.Unmarshal(results[len(results)-1].Rows[0][0], report)
 }
 
-// probeHost returns an error only if the origin must stop following the primary.
-func (m *standbyMonitor) probeHost(ctx context.Context, address string, listing *senderListing) error {
-	endpoints, failures := resolveEndpoints(ctx, m.config)
-	var probes errgroup.Group
-	results := make([]error, len(endpoints))
-	for index, target := range endpoints {
-		if target.formatHost() == address {
-			probes.Go(func() error {
-				report := probeReceiver(ctx, m.config, target)
-				return m.lineage.runTransaction(func(l *lineage) error {
-					results[index] = l.standbys.recordReport(&report, m.primary.serverIdentity, listing, m.getPolicy())
-					return l.checkUnrivaled(&m.primary, &report.probeResult)
-				})
-			})
-		}
+func (r *hostReader) disconnect() {
+	if r.conn != nil {
+		closeConnection(r.conn)
+		r.conn = nil
 	}
-	err := probes.Wait()
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.hostFailures[address] = errors.Join(failures, errors.Join(results...))
-	return err
-}
-
-// recordReport returns why report does not identify its host. listing precedes report.
-func (s *standbySet) recordReport(report *hostReport, primary serverIdentity, listing *senderListing, policy *standbyPolicy) error {
-	address := report.endpoint.formatHost()
-	isFormerPrimary := !report.receiver.IsStandby && report.SystemID == primary.SystemID && report.Timeline < primary.Timeline
-	if report.err == nil && (report.serverIdentity == primary || isFormerPrimary) {
-		s.setHost(listedHost{address: address})
-		return nil
-	}
-	err := report.checkStreaming(primary, listing, policy)
-	if err == nil {
-		name := report.receiver.Name
-		s.recordStandbyHost(listedHost{address: address, name: name, senderIDs: listing.selectSenders(name).listIDs(), startUnixMicro: report.StartUnixMicro})
-	}
-	return err
 }

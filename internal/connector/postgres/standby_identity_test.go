@@ -2,18 +2,20 @@ package postgres
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
-	"example.com/lodestar/internal/connector/postgres/postgrestest"
+	"example.com/lodestar/internal/origin/cdc"
 )
 
-// expectLastingRefusal first gives the origin's listings and probes the time to change its set of standbys.
+// expectLastingRefusal first gives the origin's listings and queries the time to change its set of standbys.
 func (f *testFleet) expectLastingRefusal() {
 	f.Helper()
-	for deadline := time.Now().Add(unlistedProbeInterval + time.Second); time.Now().Before(deadline); {
+	for deadline := time.Now().Add(primaryHostInterval + time.Second); time.Now().Before(deadline); {
 		f.expectNoProgress()
 	}
 }
@@ -26,26 +28,50 @@ func TestUnpromotableStandbyDoesNotReplaceOneOfItsApplicationName(t *testing.T) 
 	f.startStandby("primary_slot_name = reports")
 	f.promoteStandby(f.startNamedStandby(defaultStandbyName, false))
 	f.expectLastingRefusal()
-	f.withdrawStandby(defaultStandbyName)
+	f.withdrawUnlisted(defaultStandbyName)
 	f.expectValue("price:{1}", "1.00")
 }
 
-// Patroni restarts a crashed leader as a standby, and promotes it.
-func TestHostOfURLIsNotTakenForAPrimaryThatWasPromotedAgain(t *testing.T) {
+func TestNewStandbyDoesNotReplaceAMissingOneOfItsName(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
-	standby := f.startStandby()
-	proxy := f.listBehindProxy(standby)
-	f.startOrigin()
 	f.expectValue("price:{1}", "1.00")
-	f.requireNoError(f.server.Stop("fast"))
-	proxy.target.Store(new(postgrestest.Server))
-	f.promoteStandby(standby)
-	f.requireNoError(os.WriteFile(filepath.Join(f.server.GetDataDirectory(), "standby.signal"), nil, 0o444))
-	f.requireNoError(f.server.Resume())
-	f.execute("SELECT pg_promote()")
-	f.waitUntilFollowing(2)
+	f.promoteStandby(f.startNamedStandby("replica", true))
+	promoted := f.listUnlisted("replica")[0]
+	replacement := f.startStandby("primary_slot_name = replica")
 	f.expectLastingRefusal()
-	f.waitForStatus(`"walreceiver": it is not streaming`)
+	f.stopOrigin()
+	f.config.URL = formatMultiHostURL(getSocketDirectory(f.server), getSocketDirectory(replacement))
+	f.startOrigin()
+	f.waitForStatus(promoted)
+	f.expectLastingRefusal()
+}
+
+// Patroni restarts a crashed leader as a standby, and promotes it.
+func TestStandbyIsNotTakenForAPrimaryThatWasPromotedAgain(t *testing.T) {
+	t.Parallel()
+	for name, isListed := range map[string]bool{"host of url": true, "unlisted": false} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, productsSchema, priceTable)
+			standby, proxy := f.startNamedStandby("second", false), new(testProxy)
+			target := f.listUnlisted("second")[0]
+			if isListed {
+				proxy = f.listBehindProxy(standby)
+				f.startOrigin()
+				target = f.connector.standbyPolicy.Load().listAddresses()[1]
+				f.waitUntilPromotable(target)
+			}
+			f.expectValue("price:{1}", "1.00")
+			f.requireNoError(f.server.Stop("fast"))
+			proxy.disconnectTarget()
+			f.promoteStandby(standby)
+			f.requireNoError(os.WriteFile(filepath.Join(f.server.GetDataDirectory(), "standby.signal"), nil, 0o444))
+			f.requireNoError(f.server.Resume())
+			f.execute("SELECT pg_promote()")
+			f.waitUntilFollowing(2)
+			f.expectLastingRefusal()
+			f.waitForStatus(target)
+		})
+	}
 }
 
 func TestHostThatRestartsForItsPromotionNeedsNoCommand(t *testing.T) {
@@ -59,50 +85,121 @@ func TestHostThatRestartsForItsPromotionNeedsNoCommand(t *testing.T) {
 }
 
 func TestHostThatLeadsToAnotherStandbyWithdrawsNone(t *testing.T) {
-	f := startFleet(t, productsSchema, priceTable)
-	f.expectValue("price:{1}", "1.00")
-	second, third := f.startNamedStandby("second", false), f.startNamedStandby("third", false)
-	proxy := f.listBehindProxy(second)
-	f.startOrigin()
-	f.expectValue("price:{1}", "1.00")
-	proxy.target.Store(third)
-	f.promoteStandby(second)
-	f.expectLastingRefusal()
-	f.waitForStatus(`"second": it is not streaming`)
+	t.Parallel()
+	for name, restartsOrigin := range map[string]bool{"same session": false, "new session": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, productsSchema, priceTable)
+			second, third := f.startStandby(), f.startStandby()
+			proxy := f.listBehindProxy(second)
+			f.startOrigin()
+			f.appendHosts(third)
+			f.expectValue("price:{1}", "1.00")
+			if restartsOrigin {
+				f.stopOrigin()
+			}
+			proxy.target.Store(third)
+			f.promoteStandby(second)
+			if restartsOrigin {
+				f.startOrigin()
+				f.waitUntilFollowing(1)
+			}
+			if f.expectLastingRefusal(); restartsOrigin {
+				f.waitForStatus(errHostMoved.Error())
+			}
+		})
+	}
 }
 
-func TestHostThatIsGivenASlotNeedsNoCommand(t *testing.T) {
+func TestHostThatIsGivenASlotAndANameNeedsNoCommand(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	standby := f.startListedStandby()
 	f.execute("SELECT pg_create_physical_replication_slot('second', true)")
 	f.executeAt(standby, "ALTER SYSTEM SET primary_slot_name = second")
-	f.executeAt(standby, "SELECT pg_reload_conf()")
-	f.waitForStandbyCount("second", 1)
-	f.waitForStandbyCount(defaultStandbyName, 0)
+	f.executeAt(standby, "ALTER SYSTEM SET cluster_name = renamed")
+	f.requireNoError(errors.Join(standby.Stop("fast"), standby.Resume()))
+	f.expectValue("price:{1}", "1.00")
+	f.expectProgressFor(cdc.EvidenceTimeout)
+}
+
+// Each standby has the same name. The origin cannot reach the cascading one once that is promoted.
+func TestCascadingHostAnswersForItself(t *testing.T) {
+	t.Parallel()
+	for name, isUpstreamListed := range map[string]bool{"upstream in url": true, "unlisted upstream": false} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, productsSchema, priceTable)
+			upstream := f.startStandby("cluster_name = shared")
+			cascading := (&testFleet{T: t, server: upstream}).startStandby()
+			proxy := f.listBehindProxy(cascading)
+			if f.startOrigin(); isUpstreamListed {
+				f.appendHosts(upstream)
+			}
+			target := f.connector.standbyPolicy.Load().listAddresses()[1]
+			f.waitUntilPromotable(target)
+			f.expectValue("price:{1}", "1.00")
+			proxy.disconnectTarget()
+			f.promoteStandby(cascading)
+			f.expectLastingRefusal()
+			f.withdrawStandby(target)
+			f.expectValue("price:{1}", "1.00")
+		})
+	}
+}
+
+// The primary has as many senders as url has standbys.
+func TestCascadingHostHidesNoUnlistedStandby(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	upstream, unlisted := f.startStandby(), f.startStandby()
+	cascading := (&testFleet{T: t, server: upstream}).startStandby()
+	f.stopOrigin()
+	f.config.URL = formatMultiHostURL(getSocketDirectory(f.server), getSocketDirectory(upstream), getSocketDirectory(cascading))
+	if _, err := ClassifyStandbys(t.Context(), f.config); !strings.Contains(fmt.Sprint(err), classificationHint) {
+		t.Errorf("ClassifyStandbys = %v, expected %s", err, classificationHint)
+	}
+	f.startOrigin()
+	f.expectValue("price:{1}", "1.00")
+	f.expectProgressFor(cdc.EvidenceTimeout)
+	f.promoteStandby(unlisted)
+	f.expectLastingRefusal()
+}
+
+func TestWithdrawnHostHidesNoUnlistedStandby(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	withdrawn := f.startListedStandby()
+	f.withdrawStandby(formatHostTarget(withdrawn))
+	f.requireNoError(withdrawn.Stop("fast"))
+	f.promoteStandby(f.startNamedStandby(defaultStandbyName, false))
+	f.requireNoError(withdrawn.Resume())
+	f.waitUntilPromotable(formatHostTarget(withdrawn))
+	f.expectLastingRefusal()
+}
+
+func TestHostThatIsRemovedFromURLIsAwaitedUntilItsWithdrawal(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	standby := f.startListedStandby()
+	f.requireNoError(standby.Stop("fast"))
+	f.restartOriginAt(f.server)
+	f.waitForStatus(errHostRemoved.Error())
+	f.expectNoProgress()
+	f.withdrawStandby(formatHostTarget(standby))
 	f.expectValue("price:{1}", "1.00")
 }
 
-func TestCascadingHostIsNotTakenForAnotherHostOfItsName(t *testing.T) {
-	f := startFleet(t, productsSchema, priceTable)
-	upstream := f.startStandby("cluster_name = shared")
-	cascading := (&testFleet{T: t, server: upstream}).startStandby("cluster_name = shared")
-	f.stopOrigin()
-	f.config.URL = formatMultiHostURL(getSocketDirectory(f.server), getSocketDirectory(upstream), getSocketDirectory(cascading))
-	f.startOrigin()
-	f.waitForStatus("one of 2 with this name")
+func TestPromotionOfAStandbyThatTheRoleCannotSeeEndsNoRefusal(t *testing.T) {
+	f, _ := startFleetWithPassword(t)
+	f.execute("REVOKE pg_read_all_stats FROM shop")
+	standby := f.startStandby()
+	f.waitForStatus("pg_read_all_stats")
+	f.promoteStandby(standby)
 	f.expectNoProgress()
-	f.withdrawStandby(formatSocketPath(getSocketDirectory(cascading)))
-	f.expectValue("price:{1}", "1.00")
-	f.expectProgressFor(unlistedProbeInterval + time.Second)
-	f.promoteStandby(upstream)
-	f.expectNoProgress()
+	f.withdrawUnlisted(defaultStandbyName)
+	f.expectProgressFor(missingStandbyDelay)
 }
 
 func TestWithdrawnStandbyThatUsedItsSlotWhileTheOriginWasDownIsAwaited(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	f.expectValue("price:{1}", "1.00")
 	standby := f.startNamedStandby("second", true)
-	f.withdrawStandby("second")
+	f.withdrawUnlisted("second")
 	f.requireNoError(standby.Stop("fast"))
 	f.expectProgressFor(time.Second)
 	f.restartOriginAt(f.server)
@@ -115,51 +212,69 @@ func TestWithdrawnStandbyThatUsedItsSlotWhileTheOriginWasDownIsAwaited(t *testin
 	})
 	f.promoteStandby(standby)
 	f.startOrigin()
-	f.waitForStatus(`"second": it is not streaming`)
+	f.waitForStatus(`"second@slot": it is not streaming`)
 	f.expectNoProgress()
 }
 
-func TestStandbyFromAnotherAddressDoesNotReplaceOneOfADefaultName(t *testing.T) {
-	for _, test := range []struct {
-		hasDefaultName bool
-		clientAddress  string
-		expectedCount  int
-	}{{true, "10.0.0.2", 1}, {true, "10.0.0.3", 2}, {false, "10.0.0.3", 1}} {
-		for name, hasSlot := range map[string]bool{"standby": false, "slot": true} {
-			var set standbySet
-			first := walSender{ID: 1, Name: "standby", ApplicationName: "standby", HasDefaultName: test.hasDefaultName, ClientAddress: "10.0.0.2"}
-			second := first
-			second.ID, second.Name, second.HasSlot, second.ClientAddress = 2, name, hasSlot, test.clientAddress
-			set.recordListing(&senderListing{Senders: walSenders{first}}, new(standbyPolicy))
-			set.recordListing(&senderListing{Senders: walSenders{second}}, new(standbyPolicy))
-			count := 0
-			for _, member := range set.members {
-				count += member.count
+// Only a host of url is known without a trace on the primary. The other case is an assumption of the guarantees.
+func TestSlotlessStandbyThatWasPromotedWhileTheOriginWasDownIsKnownOnlyFromURL(t *testing.T) {
+	t.Parallel()
+	for name, isListed := range map[string]bool{"host of url": true, "unlisted": false} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, productsSchema, priceTable)
+			f.expectValue("price:{1}", "1.00")
+			f.stopOrigin()
+			standby, err := f.server.StartStandby()
+			f.requireNoError(err)
+			t.Cleanup(func() { f.requireNoError(standby.Close()) })
+			f.promoteStandby(standby)
+			f.waitUntil("the WAL sender has exited", func() bool {
+				return f.execute("SELECT count(*) FROM pg_stat_replication WHERE application_name = '"+defaultStandbyName+"'") == "0"
+			})
+			if isListed {
+				f.listBehindProxy(standby).disconnectTarget()
 			}
-			if count != test.expectedCount {
-				t.Errorf("members are %+v after %+v, expected %d standbys", set.members, second, test.expectedCount)
+			f.startOrigin()
+			f.waitUntil("a marker counts, or a standby is missing", func() bool {
+				_, err = f.backend.AwaitProgress()
+				return err == nil || f.connector.getStandbyMonitor().describeMissing() != nil
+			})
+			if (err != nil) != isListed {
+				t.Fatalf("AwaitProgress = %v, expected an error: %v", err, isListed)
 			}
+		})
+	}
+}
+
+// A standby that outlived a restore can be ahead of the primary on the same timeline.
+func TestReportCountsForNoLaterMarker(t *testing.T) {
+	report := &hostReport{probeResult: probeResult{serverIdentity: serverIdentity{7, 1, 11}}, IsStandby: true, CanSeeReceiver: true, ReceivedTimeline: 1, FlushedLSN: 900, askedLSN: 200}
+	view := &standbyView{primary: serverIdentity{7, 1, 9}, reports: map[string]*hostReport{"db-2:5432": report}}
+	if progress := new(standbySet).getHostProgress("db-2:5432", &listedHost{startUnixMicro: 11}, view); progress.acknowledgedLSN != 200 {
+		t.Errorf("progress is %+v, expected the position 200 from before the query", progress)
+	}
+}
+
+func TestHostIsWithdrawnWithoutItsPortUnlessThatIsAmbiguous(t *testing.T) {
+	policy := &standbyPolicy{hosts: []endpoint{{host: "db-1", port: 5432}, {host: "db-2", port: 5432}, {host: "db-2", port: 5433}}}
+	for target, expected := range map[string]error{"DB-1": nil, "db-2:5433": nil, "db-2": errUnknownStandby, "db-3": errUnknownStandby, "": errUnknownStandby} {
+		var set standbySet
+		if err := set.setWithdrawn(target, true, policy); !errors.Is(err, expected) || (err == nil) != (len(set.hosts) == 1) {
+			t.Errorf("setWithdrawn(%q) = %v with the hosts %v, expected %v", target, err, set.hosts, expected)
 		}
 	}
 }
 
-func TestStandbyThatHasAttachedToTheSuccessorIsNotTakenForIt(t *testing.T) {
-	set := standbySet{timeline: timelineFloor{7, 1}}
-	recordSenders := func(names ...string) {
-		var listing senderListing
-		for _, name := range names {
-			listing.Senders = append(listing.Senders, walSender{Name: name})
+func TestWithdrawalEndsAtTheNextReceiver(t *testing.T) {
+	for _, test := range []struct {
+		receiverID int64
+		expected   hostRole
+	}{{42, roleWithdrawn}, {anyReceiverID, roleWithdrawn}, {41, rolePromotable}, {0, rolePromotable}} {
+		set := standbySet{hosts: []listedHost{{address: "db-2:5432", role: roleWithdrawn, startUnixMicro: 11, receiverID: test.receiverID}}}
+		report := &hostReport{probeResult: probeResult{serverIdentity: serverIdentity{7, 1, 11}}, IsStandby: true, CanSeeReceiver: true, ReceiverID: 42, ReceivedTimeline: 1, FlushedLSN: 200}
+		view := &standbyView{primary: serverIdentity{7, 1, 9}, listing: &senderListing{FlushedLSN: 200}, reports: map[string]*hostReport{"db-2:5432": report}}
+		if set.recordReport("db-2:5432", view); set.hosts[0].role != test.expected {
+			t.Errorf("after the receiver %d, the host is %+v, expected the role %d", test.receiverID, set.hosts[0], test.expected)
 		}
-		set.recordListing(&listing, new(standbyPolicy))
-	}
-	recordSenders("successor", "late", "early")
-	set.recordPrimary(serverIdentity{7, 2, 9}, "primary:5432")
-	recordSenders("early")
-	recordSenders()
-	if err := errors.Join(set.withdrawStandby("late", nil), set.withdrawStandby("successor", nil)); err != nil {
-		t.Fatal(err)
-	}
-	if recordSenders(); set.findMember("early") == nil {
-		t.Fatalf("members are %+v, expected the one named early", set.members)
 	}
 }

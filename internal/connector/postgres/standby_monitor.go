@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/jackc/pglogrepl"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
@@ -16,73 +19,80 @@ import (
 )
 
 const (
-	// The delay between two listings doubles within these bounds while a request waits and no standby advances.
-	minListingDelay = 500 * time.Microsecond
-	maxListingDelay = 16 * time.Millisecond
+	// The delay between two queries of a server doubles within these bounds while a request waits for it.
+	minPollDelay = 500 * time.Microsecond
+	maxPollDelay = 16 * time.Millisecond
 	// missingStandbyDelay is the lag from which a standby counts as missing, and writes are refused before they are sent.
 	missingStandbyDelay = cdc.EvidenceTimeout / 2
+	// hostRetryInterval is the longest delay before the next login to a host that does not stream.
+	hostRetryInterval = 250 * time.Millisecond
+	// primaryHostInterval replaces it for the primary's other addresses and for former primaries, while nothing suggests a change.
+	// It is also the period of the logins to the address of a standby that streams.
+	primaryHostInterval = 2 * time.Second
 )
 
 var errMissingStandby = errors.New("a promotable standby does not acknowledge markers, and may have been promoted")
 
 // standbyMonitor finds the position that every promotable standby has flushed from one run of the primary.
 //
-// A promotion ends the standby's WAL receiver before its first commit. So a standby that has flushed
-// a marker was not promoted when that marker was requested. Any failure can only withhold this evidence.
+// A server leaves recovery before its first commit. So a standby that replies after a marker that it is
+// in recovery was not promoted when that marker was requested. Any failure can only withhold this evidence.
 type standbyMonitor struct {
 	config  *config.Postgres
 	primary probeResult
 	lineage *lineageStore
-	// getPolicy may return another policy at each call. requestMarker makes the primary write WAL soon.
+	// getPolicy may return another policy at each call, with the same hosts. requestMarker makes the primary write WAL soon.
 	getPolicy     func() *standbyPolicy
 	requestMarker func()
-	// listingDemand and probeDemand start runListings' and runProbes' next round.
-	listingDemand, probeDemand chan struct{}
-	// recordedAt belongs to applyListing. It is when the set last saw a listing, on a clock that counts suspensions.
+	// slotCopies may be nil.
+	slotCopies *slotCopies
+	// These belong to readListing. recordedAt is when the set last saw a listing, on a clock that counts suspensions.
 	recordedAt clock.Instant
+	// sampledLSN, the primary's position at sampledAt, is the next recentLSN.
+	recentLSN, sampledLSN pglogrepl.LSN
+	sampledAt             time.Time
 
-	mutex                         sync.Mutex // guards the fields below
+	mutex sync.Mutex // guards the fields below, and is taken after that of lineage
+	// listing is the last one that the set has seen, or nil.
 	listing                       *senderListing
-	listedAt                      time.Time
+	reports                       map[string]*hostReport
 	requestedLSN, acknowledgedLSN pglogrepl.LSN
-	// advanced is closed and replaced when acknowledgedLSN rises.
-	advanced chan struct{}
+	// woken and advanced are closed and replaced, to repeat each query and when acknowledgedLSN rises.
+	woken, advanced chan struct{}
 	// pendingLSN is a position that the primary had at pendingSince. behind lists the standbys that lack it.
 	pendingLSN   pglogrepl.LSN
 	pendingSince time.Time
 	behind       []standbyProgress
-	// hostFailures holds the reason why each host of url failed its last probe.
-	hostFailures map[string]error
+	// hasNewSender is set while the primary has a sender that has not been counted as a host's.
+	hasNewSender bool
 }
 
 func newStandbyMonitor(c *config.Postgres, primary probeResult, stored *lineageStore, getPolicy func() *standbyPolicy, requestMarker func()) *standbyMonitor {
-	return &standbyMonitor{
+	m := &standbyMonitor{
 		config: c, primary: primary, lineage: stored, getPolicy: getPolicy, requestMarker: requestMarker,
-		listingDemand: make(chan struct{}, 1), probeDemand: make(chan struct{}, 1), advanced: make(chan struct{}), hostFailures: map[string]error{},
+		reports: map[string]*hostReport{}, woken: make(chan struct{}), advanced: make(chan struct{}),
 	}
+	for _, address := range getPolicy().listAddresses() {
+		m.reports[address] = &hostReport{probeResult: probeResult{err: errNoReply}}
+	}
+	m.reports[primary.endpoint.formatHost()] = &hostReport{probeResult: primary}
+	return m
 }
 
-func signalDemand(demand chan struct{}) {
-	select {
-	case demand <- struct{}{}:
-	default:
-	}
-}
-
-// awaitLSN returns nil once every promotable standby has flushed lsn.
+// awaitLSN returns nil once every promotable standby has flushed lsn, which the primary has.
 func (m *standbyMonitor) awaitLSN(ctx context.Context, lsn pglogrepl.LSN, deadline time.Time) error {
 	timeout := time.NewTimer(time.Until(deadline))
 	defer timeout.Stop()
 	for {
 		m.mutex.Lock()
-		isAcknowledged, isNew, advanced := m.acknowledgedLSN >= lsn, lsn > m.requestedLSN, m.advanced
-		m.requestedLSN = max(m.requestedLSN, lsn)
+		isAcknowledged, advanced := m.acknowledgedLSN >= lsn, m.advanced
+		if lsn > m.requestedLSN {
+			m.requestedLSN = lsn
+			m.wakePollersLocked()
+		}
 		m.mutex.Unlock()
 		if isAcknowledged {
 			return nil
-		}
-		if isNew {
-			signalDemand(m.listingDemand)
 		}
 		select {
 		case <-advanced:
@@ -94,29 +104,52 @@ func (m *standbyMonitor) awaitLSN(ctx context.Context, lsn pglogrepl.LSN, deadli
 	}
 }
 
-// runListings returns what ended it. It lists the senders without a request too, so that a new standby joins.
-func (m *standbyMonitor) runListings(ctx context.Context, reader *senderReader) error {
-	for delay := minListingDelay; ; delay = min(2*delay, maxListingDelay) {
-		listing, err := reader.readListing(ctx)
+func (m *standbyMonitor) wakePollersLocked() {
+	close(m.woken)
+	m.woken = make(chan struct{})
+}
+
+// run returns what ended the monitor. A silent host delays the queries of no other server.
+func (m *standbyMonitor) run(ctx context.Context, reader *senderReader) error {
+	goroutines, ctx := errgroup.WithContext(ctx)
+	goroutines.Go(func() error {
+		return m.pollServer(ctx, func() (pglogrepl.LSN, error) { return m.readListing(ctx, reader) })
+	})
+	for _, host := range m.getPolicy().hosts {
+		if host.formatHost() != m.primary.endpoint.formatHost() {
+			goroutines.Go(func() error { return m.pollHost(ctx, host) })
+			goroutines.Go(func() error { return m.watchStandbyAddress(ctx, host) })
+		}
+	}
+	return goroutines.Wait()
+}
+
+// pollServer calls query while a request waits for more than the position that it returned, and otherwise at each cdc.IdleMarkerInterval.
+func (m *standbyMonitor) pollServer(ctx context.Context, query func() (pglogrepl.LSN, error)) error {
+	var previous pglogrepl.LSN
+	for delay := minPollDelay; ; delay = min(2*delay, maxPollDelay) {
+		m.mutex.Lock()
+		woken := m.woken
+		m.mutex.Unlock()
+		position, err := query()
 		if err != nil {
 			return err
 		}
-		hasAdvanced, isAwaited, err := m.applyListing(listing)
-		if err != nil {
-			return err
+		if position > previous {
+			delay, previous = minPollDelay, position
 		}
-		if hasAdvanced {
-			delay = minListingDelay
-		}
+		m.mutex.Lock()
+		isAwaited := m.requestedLSN > max(position, m.acknowledgedLSN)
+		m.mutex.Unlock()
 		if isAwaited {
 			if err := clock.Sleep(ctx, delay); err != nil {
 				return err
 			}
 			continue
 		}
-		delay = minListingDelay / 2
+		delay = minPollDelay / 2
 		select {
-		case <-m.listingDemand:
+		case <-woken:
 		case <-time.After(cdc.IdleMarkerInterval):
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -124,81 +157,178 @@ func (m *standbyMonitor) runListings(ctx context.Context, reader *senderReader) 
 	}
 }
 
-// applyListing raises acknowledgedLSN, after any change of the set is durable.
-func (m *standbyMonitor) applyListing(listing *senderListing) (hasAdvanced, isAwaited bool, _ error) {
-	var requirements []standbyProgress
-	var acknowledged pglogrepl.LSN
-	err := m.lineage.applyChange(func(l *lineage) {
-		// Until its first marker, the server may have another history, whose standbys do not matter.
-		if policy := m.getPolicy(); l.followed == m.primary.serverIdentity {
-			if clock.Now().Sub(m.recordedAt) > cdc.EvidenceTimeout || m.recordedAt == 0 {
-				l.standbys.recordUnobservedSlots(m.primary.serverIdentity, listing)
+// pollHost returns an error only if ctx has ended or the origin must stop following the primary.
+// It replaces the connection to a server that does not stream, since the address may lead to another by now.
+func (m *standbyMonitor) pollHost(ctx context.Context, host endpoint) error {
+	reader := &hostReader{config: m.config, host: host, slotCopies: m.slotCopies}
+	defer reader.disconnect()
+	previous, retryDelay := new(hostReport), cdc.MarkerInterval
+	var previousChangedLSN pglogrepl.LSN
+	return m.pollServer(ctx, func() (pglogrepl.LSN, error) {
+		m.mutex.Lock()
+		listing := cmp.Or(m.listing, new(senderListing))
+		askedLSN := max(m.requestedLSN, listing.FlushedLSN)
+		m.mutex.Unlock()
+		report := reader.readReport(ctx)
+		report.askedLSN, report.aliveUnixMicro = askedLSN, report.NowUnixMicro
+		if report.err == nil && report.ReceiverID == 0 {
+			report.detachment = &detachment{senders: listing.Senders}
+			if previous.detachment != nil && slices.Equal(previous.detachment.senders.listIDs(), listing.Senders.listIDs()) {
+				report.detachment = previous.detachment
 			}
-			m.recordedAt = clock.Now()
-			l.standbys.recordPrimary(m.primary.serverIdentity, m.primary.endpoint.formatHost())
-			l.standbys.recordListing(listing, policy)
-			acknowledged, requirements = listing.FlushedLSN, l.standbys.listProgress(listing, policy)
 		}
+		if report.StartUnixMicro == previous.StartUnixMicro && listing.changedLSN == previousChangedLSN {
+			report.aliveUnixMicro = previous.aliveUnixMicro
+		}
+		previous, previousChangedLSN = report, listing.changedLSN
+		if err := m.applyReport(report); err != nil {
+			return 0, err
+		}
+		if report.checkStreaming(m.primary.serverIdentity) == nil {
+			retryDelay = cdc.MarkerInterval
+			return min(report.FlushedLSN, askedLSN), nil
+		}
+		reader.disconnect()
+		err := clock.Sleep(ctx, retryDelay)
+		retryDelay = min(2*retryDelay, hostRetryInterval)
+		for start := time.Now(); err == nil && report.err == nil && !report.IsStandby && time.Since(start) < primaryHostInterval && m.isSettled(); {
+			err = clock.Sleep(ctx, cdc.MarkerInterval)
+		}
+		return 0, err
 	})
-	if err != nil {
-		return false, false, err
+}
+
+// isSettled reports whether a listing has shown that no standby is new or missing.
+func (m *standbyMonitor) isSettled() bool {
+	if len(m.listMissing()) > 0 {
+		return false
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if acknowledged == 0 {
-		return false, m.requestedLSN > m.acknowledgedLSN, nil
+	return m.listing != nil && !m.hasNewSender
+}
+
+func (m *standbyMonitor) applyReport(report *hostReport) error {
+	// A standby's control file shows the timeline that it streams only minutes later.
+	reached := report.probeResult
+	reached.Timeline = max(reached.Timeline, report.ReceivedTimeline)
+	return m.lineage.runTransaction(func(l *lineage) error {
+		if err := l.checkUnrivaled(&m.primary, &reached); err != nil {
+			return err
+		}
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		address := report.endpoint.formatHost()
+		previous := m.reports[address]
+		if previous.StartUnixMicro != report.StartUnixMicro {
+			l.standbys.recordLastReport(previous)
+		}
+		if previous.serverIdentity != report.serverIdentity || previous.ReceiverID != report.ReceiverID {
+			m.wakePollersLocked() // The next listing records the change.
+		}
+		m.reports[address] = report
+		m.advanceLocked(&l.standbys)
+		return nil
+	})
+}
+
+// readListing updates the set, and returns the position up to which the listing meets the requirements on the primary's senders.
+func (m *standbyMonitor) readListing(ctx context.Context, reader *senderReader) (position pglogrepl.LSN, _ error) {
+	m.mutex.Lock()
+	reports := maps.Clone(m.reports)
+	m.mutex.Unlock()
+	listing, err := reader.readListing(ctx)
+	if err != nil {
+		return 0, err
 	}
-	for _, progress := range requirements {
-		acknowledged = min(acknowledged, progress.acknowledgedLSN)
-		if errors.Is(progress.cause, errStandbyUnverified) {
-			signalDemand(m.probeDemand)
+	for _, report := range reports {
+		if report.detachment != nil {
+			report.detachment.laterLSN = cmp.Or(report.detachment.laterLSN, listing.FlushedLSN)
 		}
 	}
-	if hasAdvanced = acknowledged > m.acknowledgedLSN; hasAdvanced {
+	if elapsed := listing.listedAt.Sub(m.sampledAt); elapsed >= missingStandbyDelay/2 {
+		if m.recentLSN = m.sampledLSN; elapsed >= missingStandbyDelay {
+			m.recentLSN = listing.FlushedLSN
+		}
+		m.sampledLSN, m.sampledAt = listing.FlushedLSN, listing.listedAt
+	}
+	view := &standbyView{primary: m.primary.serverIdentity, primaryAddress: m.primary.endpoint.formatHost(), policy: m.getPolicy(), listing: listing, reports: reports, recentLSN: m.recentLSN}
+	var isFollowed bool
+	err = m.lineage.applyChange(func(l *lineage) {
+		// Until its first marker, the server may have another history, whose standbys do not matter.
+		if isFollowed = l.followed == view.primary; !isFollowed {
+			return
+		}
+		if clock.Now().Sub(m.recordedAt) > cdc.EvidenceTimeout || m.recordedAt == 0 {
+			l.standbys.recordUnobservedSlots(view.primary, listing)
+		}
+		m.recordedAt = clock.Now()
+		l.standbys.recordView(view)
+	})
+	if err != nil || !isFollowed {
+		return 0, err
+	}
+	// The change of the set is durable before a marker counts.
+	var needsMarker bool // Hosts account for a new sender only with WAL that is later than it.
+	err = m.lineage.applyChange(func(l *lineage) {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.listing, m.hasNewSender = listing, len(listing.Senders.omitNames(view.policy.unpromotable)) > len(l.standbys.listedSenderIDs)
+		position, needsMarker = listing.FlushedLSN, m.hasNewSender && listing.FlushedLSN == listing.changedLSN
+		for _, progress := range l.standbys.listSenderProgress(view) {
+			position = min(position, progress.acknowledgedLSN)
+		}
+		m.advanceLocked(&l.standbys)
+	})
+	if needsMarker {
+		m.requestMarker()
+	}
+	return position, err
+}
+
+// advanceLocked raises acknowledgedLSN to what the last listing and reports show.
+func (m *standbyMonitor) advanceLocked(set *standbySet) {
+	if m.listing == nil {
+		return
+	}
+	requirements := set.listProgress(&standbyView{primary: m.primary.serverIdentity, policy: m.getPolicy(), listing: m.listing, reports: m.reports})
+	acknowledged := m.listing.FlushedLSN
+	for _, progress := range requirements {
+		acknowledged = min(acknowledged, progress.acknowledgedLSN)
+	}
+	if acknowledged > m.acknowledgedLSN {
 		close(m.advanced)
 		m.acknowledgedLSN, m.advanced = acknowledged, make(chan struct{})
 	}
 	if acknowledged >= m.pendingLSN || len(m.behind) == 0 {
-		m.pendingLSN, m.pendingSince = listing.FlushedLSN, time.Now()
+		m.pendingLSN, m.pendingSince = m.listing.FlushedLSN, m.listing.listedAt
 	}
-	m.listing, m.listedAt, m.behind = listing, time.Now(), nil
-	for _, progress := range requirements {
-		if progress.acknowledgedLSN < m.pendingLSN {
-			m.behind = append(m.behind, progress)
-		}
-	}
-	return hasAdvanced, m.requestedLSN > m.acknowledgedLSN, nil
+	m.behind = slices.DeleteFunc(requirements, func(progress standbyProgress) bool { return progress.acknowledgedLSN >= m.pendingLSN })
 }
 
-// listMissing returns the standbys that have been behind for over delay. A nil monitor has none.
-func (m *standbyMonitor) listMissing(delay time.Duration) (missing []standbyProgress) {
+// listMissing returns the standbys that have been behind for missingStandbyDelay. A nil monitor has none.
+func (m *standbyMonitor) listMissing() []standbyProgress {
 	if m == nil {
 		return nil
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.listedAt.Sub(m.pendingSince) < delay {
+	if m.listing == nil || m.listing.listedAt.Sub(m.pendingSince) < missingStandbyDelay {
 		return nil
 	}
-	for _, progress := range m.behind {
-		if failure := m.hostFailures[progress.target]; failure != nil {
-			progress.cause = fmt.Errorf("%w: %w", progress.cause, failure)
-		}
-		missing = append(missing, progress)
-	}
-	return missing
+	return m.behind
 }
 
 // checkStandbys returns an error that names the missing standbys and the remedy, if there are any.
 func (m *standbyMonitor) checkStandbys() error {
 	if err := m.describeMissing(); err != nil {
-		return fmt.Errorf("%w\nrepair it, or make sure that it is not promoted and run: lodestar standby withdraw NAME_OR_HOST", err)
+		return fmt.Errorf("%w\nrepair it, or make sure that it is not promoted and run: lodestar standby withdraw STANDBY", err)
 	}
 	return nil
 }
 
 func (m *standbyMonitor) describeMissing() (failures error) {
-	for _, progress := range m.listMissing(missingStandbyDelay) {
+	for _, progress := range m.listMissing() {
 		failures = errors.Join(failures, fmt.Errorf("%q: %w", progress.target, progress.cause))
 	}
 	if failures == nil {

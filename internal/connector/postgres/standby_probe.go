@@ -5,11 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
 
-	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
 )
 
@@ -33,43 +34,38 @@ func (s *ServerProbe) AwaitStandbys(ctx context.Context, c *config.Postgres) err
 	if reached := queryIdentity(ctx, conn, s.primary.endpoint); reached.serverIdentity != s.primary.serverIdentity {
 		return cmp.Or(reached.err, errOtherServer)
 	}
-	reader, err := newSenderReader(ctx, conn)
-	if err != nil {
-		return err
-	}
+	// No origin runs that could withdraw a host, so its removal from url states the same.
+	s.standbys.removeHosts(func(host listedHost) bool { return !slices.Contains(policy.listAddresses(), host.address) })
 	known := &lineageStore{current: lineage{followed: s.primary.serverIdentity, standbys: s.standbys}}
-	monitor := newStandbyMonitor(c, s.primary, known, func() *standbyPolicy { return policy }, func() {})
-	ctx, cancel := context.WithCancel(ctx)
-	probeResults := make(chan error, 1)
-	go func() { probeResults <- monitor.runProbes(ctx) }()
-	err = monitor.pollMessages(ctx, reader)
-	cancel()
-	if probeErr := <-probeResults; !errors.Is(probeErr, context.Canceled) {
-		return probeErr
-	}
+	err = newStandbyMonitor(c, s.primary, known, func() *standbyPolicy { return policy }, func() {}).awaitMessage(ctx, conn)
 	s.standbys = known.current.standbys
 	return err
 }
 
-// pollMessages stands in for a session's markers. It commits messages until the first is acknowledged.
-func (m *standbyMonitor) pollMessages(ctx context.Context, reader *senderReader) error {
-	var firstLSN pglogrepl.LSN
-	for deadline := time.Now().Add(probeAcknowledgementTimeout); time.Now().Before(deadline); {
-		var message struct{ LSN pglogrepl.LSN }
-		if err := queryObject(ctx, reader.conn, &message, "SELECT pg_logical_emit_message(true, 'lodestar', 'create-log') - '0/0' AS lsn"); err != nil {
-			return err
-		}
-		firstLSN = cmp.Or(firstLSN, message.LSN)
-		if err := clock.Sleep(ctx, rediscoveryInterval); err != nil {
-			return err
-		}
-		listing, err := reader.readListing(ctx)
-		if err == nil {
-			_, _, err = m.applyListing(listing)
-		}
-		if err != nil || m.acknowledgedLSN >= firstLSN {
-			return err
-		}
+// awaitMessage stands in for a session. It commits a message on conn, and runs the monitor until that is acknowledged.
+func (m *standbyMonitor) awaitMessage(ctx context.Context, conn *pgconn.PgConn) error {
+	var message struct{ LSN pglogrepl.LSN }
+	if err := queryObject(ctx, conn, &message, "SELECT pg_logical_emit_message(true, 'lodestar', 'create-log') - '0/0' AS lsn"); err != nil {
+		return err
 	}
-	return fmt.Errorf("%w\nrepair it, or make sure that it is not promoted, remove it from url and add its name to unpromotable_standbys", cmp.Or(m.describeMissing(), errMissingStandby))
+	reader, err := newSenderReader(ctx, conn)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	runResults := make(chan error, 1)
+	go func() {
+		runResults <- m.run(ctx, reader)
+		cancel()
+	}()
+	awaitErr := m.awaitLSN(ctx, message.LSN, time.Now().Add(probeAcknowledgementTimeout))
+	isRunning := ctx.Err() == nil
+	cancel()
+	if runErr := <-runResults; !isRunning || errors.Is(runErr, errSuperseded) {
+		return runErr
+	}
+	if awaitErr != nil {
+		return fmt.Errorf("%w\nrepair it, or make sure that it is not promoted, remove it from url and add its name to unpromotable_standbys", cmp.Or(m.describeMissing(), errMissingStandby))
+	}
+	return nil
 }

@@ -27,7 +27,7 @@ func TestStandbyExportAfterAnUnobservedRestore(t *testing.T) {
 	f.restoreBackup()
 	endSegment()
 	f.requireNoError(standby.Resume())
-	f.config.StandbyURL = standby.GetURL()
+	f.config.StandbyURL, f.config.UnpromotableStandbys = standby.GetURL(), []string{defaultStandbyName}
 	f.startOrigin()
 	f.waitUntil("the origin is available", func() bool { return f.backend.CheckAvailable() == nil })
 	f.requireNoError(f.export("/export", host.ExportOptions{Server: host.ServerStandby}))

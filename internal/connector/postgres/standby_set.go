@@ -1,104 +1,116 @@
 package postgres
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/jackc/pglogrepl"
+
 	"example.com/lodestar/internal/format/wire"
 )
 
-var errUnknownStandby = errors.New("no such promotable standby")
+var (
+	errHostMoved   = errors.New("its address now leads to another server, which cannot be a restart of the former one")
+	errHostRemoved = errors.New("it was removed from url without a withdrawal")
+)
 
-// standbySet lists the standbys that may be promoted, each of which must acknowledge every marker. It does no I/O.
+// standbySet lists the servers that may be promoted, each of which must acknowledge every marker. It does no I/O.
 //
-// A standby joins once it has caught up. It leaves only by its promotion, or by an operator's statement that it will not be promoted.
+// Such a standby is a host of url, and answers for itself. No name on the primary ever identifies one.
+// It leaves only by becoming the followed primary, or by an operator's statement that it will not be promoted.
 type standbySet struct {
-	// timeline is that of the primary to which the members were last attached.
+	// timeline is that of the primary in the last listing.
 	timeline timelineFloor
-	// successorNames are the members that have not attached since a promotion, while one of them may be the primary itself.
-	successorNames []string
-	members        []standbyMember
-	// hosts lacks the hosts of url that the origin has never identified. No marker counts while there is one.
+	// hosts lacks the hosts of url that have never replied. No marker counts while there is one.
 	hosts []listedHost
-	// slots are the physical slots in the last listing.
+	// listedSenderIDs are the primary's WAL senders that were counted as those of hosts.
+	listedSenderIDs []int64
+	unlisted        []unlistedStandby
+	// newSenders is not stored, so that a host's reconnection takes no write. One that has ended is in unlisted too.
+	newSenders []newSender
+	// slots are the physical slots in the last listing. One that no recorded sender uses counts as idle.
 	slots []physicalSlot
 }
 
-// standbyMember stands for the standbys that have one name on the primary.
-type standbyMember struct {
-	name string
-	// count is the number of those standbys, or 0 if the name is withdrawn.
-	count int
-	// senderIDs are the name's WAL senders in the last listing. Any other one ends a withdrawal.
-	senderIDs []int64
-	// clientAddresses are those from which standbys outside url have connected under a default name. Each counts as one standby.
-	clientAddresses []string
-}
+type hostRole int
 
-// listedHost is what a host of url has said about itself. A name alone does not show which server is behind a WAL sender.
+const (
+	rolePromotable hostRole = iota
+	roleWithdrawn
+	// rolePrimary is also that of a former primary, until it has caught up as a standby.
+	rolePrimary
+)
+
+// listedHost is what a host of url last said about itself.
 type listedHost struct {
 	address string
-	// name is empty if the host has not been a standby since it was the primary.
-	name string
-	// isPromotable is not set for the primary, a former primary and a withdrawn standby.
-	isPromotable bool
-	// senderIDs are the name's WAL senders at the time. The host must identify itself again if the name gets another.
-	senderIDs []int64
-	// startUnixMicro identifies the server that replied. An address can lead to several, and several addresses to one.
-	startUnixMicro int64
+	role    hostRole
+	// startUnixMicro identifies the run of its server, which several addresses can share. That still ran at aliveUnixMicro.
+	startUnixMicro, aliveUnixMicro int64
+	// serverID is the start of the server's first run as a standby, and outlasts restarts. It is 0 if the host has been no standby.
+	serverID int64
+	// receiverID is the run's last WAL receiver, 0 or anyReceiverID. Any other one ends a withdrawal.
+	receiverID int64
+	// These are from when that receiver was first seen: the timeline that it streamed, its senderKey, and the primary's time.
+	timeline          uint32
+	senderKey         string
+	receiverUnixMicro int64
+}
+
+// standbyView is what is known about the standbys at one time.
+type standbyView struct {
+	primary serverIdentity
+	// primaryAddress is the host of url at which the origin follows it.
+	primaryAddress string
+	policy         *standbyPolicy
+	listing        *senderListing
+	// reports has one for each host of policy, by its address.
+	reports map[string]*hostReport
+	// recentLSN is a position that the primary had at most missingStandbyDelay ago. A standby that has it has caught up.
+	recentLSN pglogrepl.LSN
+}
+
+// standbyProgress is how far one requirement of a marker is met.
+type standbyProgress struct {
+	// target is what the command that withdraws the standby takes.
+	target          string
+	acknowledgedLSN pglogrepl.LSN
+	// cause says why acknowledgedLSN is not higher.
+	cause error
 }
 
 func codeStandbySet(c *wire.Codec, set *standbySet) {
 	codeTimelineFloor(c, &set.timeline)
-	wire.Slice(c, &set.successorNames, wire.String)
-	wire.Slice(c, &set.members, func(c *wire.Codec, member *standbyMember) {
-		wire.String(c, &member.name)
-		wire.Int(c, &member.count)
-		wire.Slice(c, &member.senderIDs, wire.Int)
-		wire.Slice(c, &member.clientAddresses, wire.String)
-	})
 	wire.Slice(c, &set.hosts, func(c *wire.Codec, host *listedHost) {
 		wire.String(c, &host.address)
-		wire.String(c, &host.name)
-		wire.Bool(c, &host.isPromotable)
-		wire.Slice(c, &host.senderIDs, wire.Int)
+		wire.Int(c, &host.role)
 		wire.Int(c, &host.startUnixMicro)
+		wire.Int(c, &host.aliveUnixMicro)
+		wire.Int(c, &host.serverID)
+		wire.Int(c, &host.receiverID)
+		wire.Int(c, &host.timeline)
+		wire.String(c, &host.senderKey)
+		wire.Int(c, &host.receiverUnixMicro)
 	})
-	wire.Slice(c, &set.slots, func(c *wire.Codec, slot *physicalSlot) {
-		wire.String(c, &slot.Name)
-		wire.Bool(c, &slot.IsIdle)
-		wire.Int(c, &slot.IdleLSN)
+	wire.Slice(c, &set.listedSenderIDs, wire.Int)
+	wire.Slice(c, &set.unlisted, func(c *wire.Codec, standby *unlistedStandby) {
+		wire.String(c, &standby.name)
+		wire.Int(c, &standby.senderID)
+		wire.Bool(c, &standby.isWithdrawn)
 	})
+	wire.Slice(c, &set.slots, codePhysicalSlot)
 }
 
-func (s *standbySet) findMember(name string) *standbyMember {
-	if index := slices.IndexFunc(s.members, func(member standbyMember) bool { return member.name == name }); index >= 0 {
-		return &s.members[index]
-	}
-	return nil
+func codePhysicalSlot(c *wire.Codec, slot *physicalSlot) {
+	wire.String(c, &slot.Name)
+	wire.Bool(c, &slot.IsIdle)
+	wire.Int(c, &slot.IdleLSN)
 }
 
 func (s *standbySet) findHost(address string) *listedHost {
-	if index := slices.IndexFunc(s.hosts, func(host listedHost) bool { return host.address == address }); index >= 0 {
-		return &s.hosts[index]
-	}
-	return nil
-}
-
-// listHosts returns the addresses of the promotable hosts that have name.
-func (s *standbySet) listHosts(name string) (addresses []string) {
-	for _, host := range s.hosts {
-		if host.isPromotable && host.name == name {
-			addresses = append(addresses, host.address)
-		}
-	}
-	return addresses
-}
-
-// isUnlisted reports whether the hosts of url do not account for all of member's standbys.
-func (s *standbySet) isUnlisted(member standbyMember) bool {
-	return member.count > len(s.listHosts(member.name))
+	return findElement(s.hosts, func(host listedHost) bool { return host.address == address })
 }
 
 func (s *standbySet) setHost(host listedHost) {
@@ -109,210 +121,185 @@ func (s *standbySet) setHost(host listedHost) {
 	}
 }
 
-// decrementMember removes one of the standbys that have name.
-func (s *standbySet) decrementMember(name string) {
-	member := s.findMember(name)
-	if member == nil || member.count == 0 {
-		return
-	}
-	member.count, member.clientAddresses = member.count-1, nil
+// recordView is called for each listing of the server that the origin follows. The reports in view precede that listing.
+func (s *standbySet) recordView(view *standbyView) {
+	s.timeline = timelineFloor{view.primary.SystemID, view.primary.Timeline}
 	for index := range s.hosts {
-		if host := &s.hosts[index]; host.name == name && host.isPromotable {
-			host.isPromotable, host.senderIDs = member.count > 0, nil
+		if host := &s.hosts[index]; host.startUnixMicro == view.primary.StartUnixMicro {
+			host.role = rolePrimary
 		}
 	}
-}
-
-// recordPrimary is called for the server that the origin follows, which is behind the host address.
-func (s *standbySet) recordPrimary(server serverIdentity, address string) {
-	if current := (timelineFloor{server.SystemID, server.Timeline}); current != s.timeline {
-		isPromoted := current.systemID == s.timeline.systemID && current.timeline > s.timeline.timeline
-		s.successorNames, s.timeline = nil, current
-		index := slices.IndexFunc(s.hosts, func(host listedHost) bool { return host.startUnixMicro == server.StartUnixMicro })
-		switch {
-		case !isPromoted:
-		case index < 0:
-			for _, member := range s.members {
-				s.successorNames = append(s.successorNames, member.name)
-			}
-		case s.hosts[index].isPromotable:
-			s.decrementMember(s.hosts[index].name)
-		}
-		for index := range s.members {
-			s.members[index].clientAddresses = nil // Another primary may be reached by another route.
-		}
+	addresses := view.policy.listAddresses()
+	for _, address := range addresses {
+		s.recordReport(address, view)
 	}
-	s.setHost(listedHost{address: address})
+	s.removeHosts(func(host listedHost) bool {
+		return !slices.Contains(addresses, host.address) && (host.role != rolePromotable || s.hasOtherAddress(&host, addresses))
+	})
+	s.recordSenders(view)
+	s.recordSlots(view.listing)
 }
 
-// recordUnobservedSlots is called before recordPrimary, if listing follows a time without listings. An idle slot that is new or has advanced may be
-// that of a standby which caught up and was promoted meanwhile. A successor's slots prove nothing, since it may have made one for the former primary.
-func (s *standbySet) recordUnobservedSlots(server serverIdentity, listing *senderListing) {
-	if s.timeline != (timelineFloor{}) && s.timeline != (timelineFloor{server.SystemID, server.Timeline}) {
+// awaitFormerPrimary makes the hosts of former promotable again if it was a standby, and another promotable one has not streamed its timeline.
+// That one may have been promoted first, even to a later timeline, so former may still be the current primary.
+func (s *standbySet) awaitFormerPrimary(former serverIdentity) {
+	if !slices.ContainsFunc(s.hosts, func(host listedHost) bool {
+		return host.role == rolePromotable && host.serverID != 0 && host.timeline < former.Timeline
+	}) {
 		return
 	}
-	for _, slot := range listing.Slots {
-		index := slices.IndexFunc(s.slots, func(known physicalSlot) bool { return known.Name == slot.Name })
-		if slot.IsIdle && (index < 0 || s.slots[index].IsIdle && slot.IdleLSN > s.slots[index].IdleLSN) {
-			member := s.addMember(slot.Name)
-			member.count = max(member.count, 1)
+	for index := range s.hosts {
+		if host := &s.hosts[index]; host.role == rolePrimary && host.serverID != 0 && host.startUnixMicro == former.StartUnixMicro {
+			host.role = rolePromotable
 		}
 	}
 }
 
-// addMember returns the member that has name, which is a new one of one standby if there was none.
-func (s *standbySet) addMember(name string) *standbyMember {
-	if s.findMember(name) == nil {
-		s.members = append(s.members, standbyMember{name: name, count: 1})
+// removeHosts has the senders counted again, since a removed host may still be behind one.
+func (s *standbySet) removeHosts(isRemoved func(listedHost) bool) {
+	if kept := slices.DeleteFunc(slices.Clone(s.hosts), isRemoved); len(kept) < len(s.hosts) {
+		s.hosts, s.listedSenderIDs = kept, nil
 	}
-	return s.findMember(name)
 }
 
-// recordListing adds the standbys that have caught up, and forgets what policy no longer names.
-func (s *standbySet) recordListing(listing *senderListing, policy *standbyPolicy) {
-	s.hosts = slices.DeleteFunc(s.hosts, func(host listedHost) bool { return !slices.Contains(policy.hosts, host.address) })
-	s.slots = listing.Slots
-	for _, name := range slices.Concat(policy.promotable, listing.listNames()) {
-		if s.findMember(name) == nil && !slices.Contains(policy.unpromotable, name) {
-			s.addMember(name)
-			s.removeFormerName(name, listing)
-		}
-	}
-	for _, sender := range listing.Senders {
-		if sender.IsHidden { // It may have caught up, so its promotion must not end the refusal.
-			member := s.addMember(sender.Name)
-			member.count = max(member.count, 1)
-		}
-	}
-	s.members = slices.DeleteFunc(s.members, func(member standbyMember) bool { return slices.Contains(policy.unpromotable, member.name) })
-	for index := range s.members {
-		s.recordSenders(&s.members[index], listing.selectSenders(s.members[index].name))
-	}
-	s.removeSuccessor()
-	s.members = slices.DeleteFunc(s.members, func(member standbyMember) bool {
-		return member.count == 0 && len(member.senderIDs) == 0 && !slices.Contains(policy.promotable, member.name)
+// hasOtherAddress reports whether the run of host is also awaited at another of addresses.
+func (s *standbySet) hasOtherAddress(host *listedHost, addresses []string) bool {
+	return host.startUnixMicro != 0 && slices.ContainsFunc(s.hosts, func(other listedHost) bool {
+		return other.address != host.address && other.role == rolePromotable && other.startUnixMicro == host.startUnixMicro && slices.Contains(addresses, other.address)
 	})
 }
 
-func (s *standbySet) recordSenders(member *standbyMember, senders walSenders) {
-	if member.count > 0 || !senders.isSubsetOf(member.senderIDs) {
-		member.count = max(member.count, 1, senders.countLive())
+// checkRestart returns nil unless report is from a run that cannot be that of host or its restart. That is one which ran beside it,
+// a primary that lacks the later timeline which its promotion would have started, or the restart of another host's server.
+func (s *standbySet) checkRestart(host *listedHost, report *hostReport) error {
+	if report.err != nil || report.StartUnixMicro == host.startUnixMicro {
+		return nil
 	}
-	member.senderIDs = senders.listIDs()
-	if !s.isUnlisted(*member) {
-		member.clientAddresses = nil // Its hosts identify themselves.
+	if report.StartUnixMicro < host.aliveUnixMicro || !report.IsStandby && report.Timeline <= host.timeline {
+		return errHostMoved
+	}
+	if other := s.findRun(report.StartUnixMicro); other != nil && host.serverID != 0 && other.serverID != host.serverID {
+		return fmt.Errorf("its address and %s now lead to one server, but had two, and the other one may have been promoted", other.address)
+	}
+	return nil
+}
+
+// findRun returns a host that has that run, and has been a standby.
+func (s *standbySet) findRun(startUnixMicro int64) *listedHost {
+	return findElement(s.hosts, func(host listedHost) bool { return host.startUnixMicro == startUnixMicro && host.serverID != 0 })
+}
+
+// recordLastReport is called once the address of last no longer replies from that run.
+func (s *standbySet) recordLastReport(last *hostReport) {
+	if host := s.findHost(last.endpoint.formatHost()); last.err == nil && host != nil && host.startUnixMicro == last.StartUnixMicro {
+		host.aliveUnixMicro = max(host.aliveUnixMicro, last.NowUnixMicro)
+	}
+}
+
+// hasReceiver reports whether report shows the connection to the primary that h last had.
+func (h *listedHost) hasReceiver(report *hostReport) bool {
+	return report.StartUnixMicro == h.startUnixMicro && (h.receiverID == anyReceiverID || h.receiverID == report.ReceiverID)
+}
+
+func (s *standbySet) recordReport(address string, view *standbyView) {
+	report, primary := view.reports[address], view.primary
+	host := *cmp.Or(s.findHost(address), &listedHost{address: address})
+	if report.err != nil || report.SystemID != primary.SystemID {
 		return
 	}
-	for _, sender := range senders {
-		// A sender that has flushed nothing since a later one joined may be one that a standby has abandoned.
-		if sender.HasDefaultName && !sender.HasSlot && (sender.FlushedLSN > senders.getJoinedLSN() || sender.firstSeenLSN == senders.getJoinedLSN()) {
-			addOnce(&member.clientAddresses, sender.ClientAddress)
+	if s.checkRestart(&host, report) != nil {
+		if host.role == rolePromotable && !s.hasOtherAddress(&host, view.policy.listAddresses()) {
+			return
 		}
+		host.serverID = 0
 	}
-	member.count = max(member.count, len(member.clientAddresses))
-}
-
-// removeFormerName takes a new slot's sender for the detached standby outside url that had its application_name and, if that is a default, its address.
-func (s *standbySet) removeFormerName(slot string, listing *senderListing) {
-	for _, sender := range listing.selectSenders(slot) {
-		former := s.findMember(sender.ApplicationName)
-		isDetached := sender.HasSlot && former != nil && s.isUnlisted(*former) && former.count > len(listing.selectSenders(former.name))
-		if isDetached && (!sender.HasDefaultName || slices.Contains(former.clientAddresses, sender.ClientAddress)) {
-			s.decrementMember(former.name)
+	if !report.IsStandby {
+		// A standby that has missed promotions takes an earlier timeline at its own, so that does not show which came last.
+		isAwaited := s.findHost(address) != nil && host.role == rolePromotable && !s.hasOtherAddress(&host, view.policy.listAddresses())
+		if report.serverIdentity == primary || report.Timeline < primary.Timeline && !isAwaited {
+			s.setHost(listedHost{address: address, role: rolePrimary, startUnixMicro: report.StartUnixMicro, serverID: host.serverID})
 		}
-	}
-}
-
-// removeSuccessor removes the promoted member once every other one has attached to it. Until then, a second may have been promoted.
-// A member that is another host of url stays, because the new primary need not have been a member: it may be the former primary.
-func (s *standbySet) removeSuccessor() {
-	s.successorNames = slices.DeleteFunc(s.successorNames, func(name string) bool {
-		member := s.findMember(name)
-		return member == nil || len(member.senderIDs) >= member.count
-	})
-	if len(s.successorNames) != 1 {
 		return
 	}
-	if member := s.findMember(s.successorNames[0]); member.count == len(member.senderIDs)+1 && s.isUnlisted(*member) {
-		s.decrementMember(member.name)
-		s.successorNames = nil
-	}
-}
-
-// recordStandbyHost is called if the server behind host has shown that it streams under the name that host has.
-func (s *standbySet) recordStandbyHost(host listedHost) {
-	member, previous := s.findMember(host.name), s.findHost(host.address)
-	if member == nil {
-		return
-	}
-	// Only the same server can show that its former name is unused. The address may have led to another standby.
-	if previous != nil && previous.isPromotable && previous.name != host.name && previous.startUnixMicro == host.startUnixMicro {
-		s.decrementMember(previous.name)
-	}
-	isWithdrawn := previous != nil && !previous.isPromotable && slices.Equal(previous.senderIDs, host.senderIDs)
-	host.isPromotable = member.count > 0 && (!isWithdrawn || s.isUnlisted(*member))
-	s.setHost(host)
-	// Each server needs a sender of its own. One that cascades has none, and must not be taken for its upstream standby.
-	var servers []int64
-	for _, other := range s.hosts {
-		if other.isPromotable && other.name == host.name && slices.Equal(other.senderIDs, host.senderIDs) {
-			servers = append(servers, other.startUnixMicro)
-		}
-	}
-	member.count = max(member.count, len(slices.Compact(slices.Sorted(slices.Values(servers)))))
-}
-
-// withdrawStandby removes the standby that has the name or the host address target. hosts are those of url.
-func (s *standbySet) withdrawStandby(target string, hosts []string) error {
-	name, host := target, s.findHost(target)
-	if slices.Contains(hosts, target) {
-		if host == nil {
-			s.setHost(listedHost{address: target})
-		}
-		if host == nil || !host.isPromotable {
-			return nil
-		}
-		name = host.name
-	}
-	member := s.findMember(name)
+	// A standby that outlived a restore can be ahead of the primary.
+	isCaughtUp := report.checkStreaming(primary) == nil && report.FlushedLSN >= view.recentLSN && report.FlushedLSN <= view.listing.FlushedLSN
 	switch {
-	case member == nil && host == nil && !slices.ContainsFunc(s.hosts, func(host listedHost) bool { return host.name == name && name != "" }):
-		return fmt.Errorf("%w, or it is already withdrawn and detached: %q", errUnknownStandby, target)
-	case member == nil:
-	case member.count > 1 && len(member.senderIDs) >= member.count:
-		return fmt.Errorf("%d attached standbys have the name %q, so one could acknowledge for another: give each its own slot or application_name, or stop the one to withdraw first", member.count, name)
-	case member.count > 1 && host == nil && len(s.listHosts(name)) >= member.count:
-		return fmt.Errorf("%d standbys have the name %q, expected one of the hosts %q", member.count, name, s.listHosts(name))
-	case member.count == 1 && host != nil:
-		member.senderIDs = host.senderIDs // A later one may be that of another standby.
+	case host.role == rolePromotable, host.role == roleWithdrawn && host.hasReceiver(report):
+	case isCaughtUp:
+		host.role = rolePromotable
+	default:
+		return
 	}
-	if host != nil {
-		host.isPromotable = false
+	if host.startUnixMicro != report.StartUnixMicro {
+		host = listedHost{address: address, startUnixMicro: report.StartUnixMicro, serverID: host.serverID, timeline: host.timeline, senderKey: host.senderKey}
 	}
-	s.decrementMember(name)
-	return nil
+	host.serverID = cmp.Or(cmp.Or(s.findRun(report.StartUnixMicro), &host).serverID, report.StartUnixMicro)
+	if report.ReceiverID != 0 && (report.ReceiverID != host.receiverID || report.ReceivedTimeline != host.timeline) {
+		host.receiverID, host.timeline = report.ReceiverID, report.ReceivedTimeline
+		host.senderKey, host.receiverUnixMicro = getSenderKey(report.SenderName), view.listing.NowUnixMicro
+		view.listing.receiverChangedLSN = view.listing.FlushedLSN
+	}
+	host.aliveUnixMicro = max(host.aliveUnixMicro, report.aliveUnixMicro)
+	s.setHost(host)
 }
 
-// restoreStandby ends the withdrawal of a standby that is still attached. Any other joins by itself when it has caught up.
-func (s *standbySet) restoreStandby(target string) error {
-	name := target
-	if host := s.findHost(target); host != nil {
-		name = host.name
+// listProgress returns the requirements of a marker, for a view whose listing recordView has seen.
+func (s *standbySet) listProgress(view *standbyView) (requirements []standbyProgress) {
+	for _, address := range s.listAddresses(view.policy) {
+		if host := s.findHost(address); host == nil || host.role == rolePromotable {
+			requirements = append(requirements, s.getHostProgress(address, host, view))
+		}
 	}
-	member := s.findMember(name)
-	if member == nil || len(member.senderIDs) == 0 {
-		return fmt.Errorf("%w is attached: %q", errUnknownStandby, target)
+	return append(requirements, s.listSenderProgress(view)...)
+}
+
+// listAwaited returns the targets of the recorded standbys that markers wait for.
+func (s *standbySet) listAwaited() (targets []string) {
+	for _, host := range s.hosts {
+		if host.role == rolePromotable {
+			targets = append(targets, host.address)
+		}
 	}
-	member.count = max(member.count, 1)
-	return nil
+	for _, standby := range s.unlisted {
+		if !standby.isWithdrawn {
+			targets = append(targets, standby.formatTarget())
+		}
+	}
+	return targets
+}
+
+// listAddresses returns the hosts of url, and those that were removed from it while they were promotable.
+func (s *standbySet) listAddresses(policy *standbyPolicy) []string {
+	addresses := policy.listAddresses()
+	for _, host := range s.hosts {
+		addOnce(&addresses, host.address)
+	}
+	return addresses
+}
+
+// getHostProgress takes a nil host for one that has no record.
+func (s *standbySet) getHostProgress(address string, host *listedHost, view *standbyView) standbyProgress {
+	progress, report := standbyProgress{target: address}, view.reports[address]
+	switch {
+	case report == nil:
+		progress.cause = errHostRemoved
+	case host != nil:
+		progress.cause = cmp.Or(s.checkRestart(host, report), report.checkStreaming(view.primary))
+	default:
+		progress.cause = report.checkStreaming(view.primary)
+	}
+	if progress.cause == nil && host != nil && host.startUnixMicro == report.StartUnixMicro {
+		// askedLSN makes the reply later than the marker, even if the server's position is from another history.
+		progress.acknowledgedLSN = min(report.FlushedLSN, report.askedLSN)
+	}
+	progress.cause = cmp.Or(progress.cause, errStandbyBehind)
+	return progress
 }
 
 // withdrawAll is called when an operator confirms a history, and so states that the servers of any other are stopped for good.
 func (s *standbySet) withdrawAll() {
-	for index := range s.members {
-		s.members[index].count, s.members[index].senderIDs = 0, nil
+	for index, host := range s.hosts {
+		s.hosts[index] = listedHost{address: host.address, role: roleWithdrawn}
 	}
-	for index := range s.hosts {
-		s.hosts[index] = listedHost{address: s.hosts[index].address}
-	}
+	s.listedSenderIDs, s.unlisted, s.newSenders = nil, nil, nil
 }

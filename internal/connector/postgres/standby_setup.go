@@ -1,10 +1,12 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -41,78 +43,98 @@ func ClassifyStandbys(ctx context.Context, settings *config.Postgres) (notes []s
 		return nil, err
 	}
 	defer closeConnection(conn)
+	primary := queryIdentity(ctx, conn, endpoint{})
 	reader, err := newSenderReader(ctx, conn)
-	if err != nil {
+	if err := cmp.Or(primary.err, err); err != nil {
 		return nil, err
 	}
-	reports, silentHosts, err := probeListedStandbys(ctx, settings)
-	if err != nil {
-		return nil, err
+	var senders walSenders
+	var streamingHosts []string
+	view := &standbyView{primary: primary.serverIdentity, policy: policy, reports: map[string]*hostReport{}}
+	detachedCount, seenRuns := 0, map[int64]bool{primary.StartUnixMicro: true}
+	for _, host := range policy.hosts {
+		if len(policy.hosts) == 1 {
+			break // It is the primary.
+		}
+		report := readSettledReport(ctx, settings, host)
+		if view.reports[host.formatHost()] = report; report.err == nil && seenRuns[report.StartUnixMicro] {
+			continue
+		}
+		seenRuns[report.StartUnixMicro] = true
+		if err := report.checkStreaming(primary.serverIdentity); err != nil {
+			detachedCount++
+			notes = append(notes, fmt.Sprintf("Host %v of url acknowledges no marker, so reads are refused unless it is withdrawn or a former primary: %s", host, strings.Join(strings.Fields(err.Error()), " ")))
+			continue
+		}
+		senders, streamingHosts = append(senders, report.Senders...), append(streamingHosts, host.formatHost())
+		notes = append(notes, fmt.Sprintf("Host %v of url is a promotable standby, so reads are refused while it is down, unless it is withdrawn.", host))
 	}
 	listing, err := reader.readListing(ctx)
 	if err != nil {
 		return nil, err
 	}
-	names := listing.listNames()
-	if len(silentHosts) == 0 { // An idle slot may be a silent host's.
-		names = append(names, listing.listIdleSlots()...)
+	for _, name := range policy.unpromotable {
+		notes = append(notes, fmt.Sprintf("Standby %q must never be promoted, and delays nothing.", name))
 	}
-	for _, address := range silentHosts {
-		notes = append(notes, fmt.Sprintf("Host %s of url does not reply. Unless it is withdrawn or a former primary, reads are refused until it streams from the primary.", address))
-	}
-	var listedNames []string
-	var problems error
-	for _, report := range reports {
-		listedNames = append(listedNames, report.receiver.Name)
-		if err := report.checkUpstream(listing); err != nil {
-			problems = errors.Join(problems, fmt.Errorf("host %s of url: %w", report.endpoint.formatHost(), err))
-		}
-	}
-	found, err := classifyNames(names, listedNames, listing, policy)
-	return append(notes, found...), errors.Join(problems, err)
+	view.listing = listing
+	upstreamNotes, upstreamErr := checkUpstreams(view)
+	return append(notes, upstreamNotes...), errors.Join(upstreamErr, checkSenderCount(slices.Concat(listing.Senders, senders), streamingHosts, policy), checkIdleSlotCount(listing.Slots, detachedCount, policy))
 }
 
-// classifyNames takes the names of the standbys in url as listedNames, with an element for each server.
-func classifyNames(names, listedNames []string, listing *senderListing, policy *standbyPolicy) (notes []string, problems error) {
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(names, listedNames, policy.promotable)))) {
-		listedCount := len(slices.DeleteFunc(slices.Clone(listedNames), func(listed string) bool { return listed != name }))
-		senderCount := len(listing.selectSenders(name))
-		switch isUnpromotable := slices.Contains(policy.unpromotable, name); {
-		case isUnpromotable && listedCount > 0:
-			problems = errors.Join(problems, fmt.Errorf("standby %q: %w", name, errUnpromotableHost))
-		case isUnpromotable:
-			notes = append(notes, fmt.Sprintf("Standby %q must never be promoted, and delays nothing.", name))
-		case (listedCount == 0 || senderCount > listedCount) && !slices.Contains(policy.promotable, name):
-			problems = errors.Join(problems, fmt.Errorf("standby %q is not in url: add its host to url, or its name to promotable_standbys or unpromotable_standbys", name))
-		case senderCount < max(listedCount, 1):
-			notes = append(notes, fmt.Sprintf("Standby %q is promotable, and does not stream from the primary itself. Unless it is withdrawn, reads are refused until it does.", name))
-		case senderCount > 1:
-			notes = append(notes, fmt.Sprintf("%d promotable standbys are named %q. Give each its own slot or application_name, or none can be withdrawn before it stops.", senderCount, name))
-		default:
-			notes = append(notes, fmt.Sprintf("Standby %q is promotable, so reads are refused while it is down, unless it is withdrawn.", name))
+// checkUpstreams fails if the origin could not tell a standby of the primary from a host that cascades from an unpromotable one.
+func checkUpstreams(view *standbyView) (notes []string, _ error) {
+	for _, sender := range view.listing.Senders.omitNames(view.policy.unpromotable) {
+		if err := view.describeUnknownUpstream(sender.Name); err != nil && len(view.policy.unpromotable) > 0 {
+			return nil, fmt.Errorf("the standby %q may not be in url: %w", sender.Name, err)
+		} else if err != nil {
+			addOnce(&notes, fmt.Sprintf("Standby %q counts as a host only while every attached standby is in url: %v.", sender.Name, err))
 		}
 	}
-	return notes, problems
+	return notes, nil
 }
 
-// probeListedStandbys returns the report of each standby in url, and the hosts that do not reply.
-func probeListedStandbys(ctx context.Context, settings *config.Postgres) (reports []hostReport, silentHosts []string, _ error) {
-	endpoints, err := resolveEndpoints(ctx, settings)
-	var seen []serverIdentity
-	var repliedHosts []string
-	for _, target := range endpoints {
-		report := probeReceiver(ctx, settings, target)
-		// The standby may not yet have replayed the set-up's grant.
-		for deadline := time.Now().Add(cdc.EvidenceTimeout); report.receiver.IsStandby && !report.receiver.CanSeeReceiver && time.Now().Before(deadline) && clock.Sleep(ctx, rediscoveryInterval) == nil; {
-			report = probeReceiver(ctx, settings, target)
-		}
-		if report.err != nil {
-			addOnce(&silentHosts, target.formatHost())
-			continue
-		}
-		if repliedHosts = append(repliedHosts, target.formatHost()); report.receiver.IsStandby && !slices.Contains(seen, report.serverIdentity) {
-			seen, reports = append(seen, report.serverIdentity), append(reports, report)
+const classificationHint = "add the host of each standby that may be promoted to url, and the name of any other to unpromotable_standbys"
+
+// checkSenderCount takes the senders of the primary and of streamingHosts.
+func checkSenderCount(senders walSenders, streamingHosts []string, policy *standbyPolicy) error {
+	var names []string
+	for _, sender := range senders.omitNames(policy.unpromotable) {
+		names = append(names, sender.Name)
+	}
+	slices.Sort(names)
+	switch {
+	case len(names) > len(streamingHosts):
+		return fmt.Errorf("the standbys %q are attached, but of url only the hosts %q stream: %s", names, streamingHosts, classificationHint)
+	case len(names) < len(streamingHosts):
+		return fmt.Errorf("the hosts %q of url stream, but only the standbys %q are attached: a standby in url is promotable, so neither it nor its upstream standby may be in unpromotable_standbys", streamingHosts, names)
+	default:
+		return nil
+	}
+}
+
+// checkIdleSlotCount allows an idle slot for each of the detachedCount hosts that do not stream.
+func checkIdleSlotCount(slots []physicalSlot, detachedCount int, policy *standbyPolicy) error {
+	var names []string
+	for _, slot := range slots {
+		if slot.IsIdle && !slices.Contains(policy.unpromotable, slot.Name) {
+			names = append(names, slot.Name)
 		}
 	}
-	return reports, slices.DeleteFunc(silentHosts, func(address string) bool { return slices.Contains(repliedHosts, address) }), err
+	if len(names) > detachedCount {
+		return fmt.Errorf("the physical slots %q are inactive, but %d hosts of url are detached: %s", names, detachedCount, classificationHint)
+	}
+	return nil
+}
+
+// readSettledReport gives a standby the time to replay the set-up's grants.
+func readSettledReport(ctx context.Context, settings *config.Postgres, host endpoint) *hostReport {
+	reader := &hostReader{config: settings, host: host}
+	defer reader.disconnect()
+	for deadline := time.Now().Add(cdc.EvidenceTimeout); ; {
+		report := reader.readReport(ctx)
+		lacksGrant := report.IsStandby && !report.CanSeeReceiver || hasCode(report.err, codeInsufficientPrivilege, classInvalidAuthorization)
+		if !lacksGrant || time.Now().After(deadline) || clock.Sleep(ctx, rediscoveryInterval) != nil {
+			return report
+		}
+	}
 }

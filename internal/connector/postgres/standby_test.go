@@ -3,8 +3,10 @@ package postgres
 import (
 	"errors"
 	"fmt"
+	"net/url"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,6 +18,7 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/status"
 
 	"example.com/lodestar/internal/connector/postgres/postgrestest"
 	"example.com/lodestar/internal/origin/cdc"
@@ -30,6 +33,39 @@ func (f *testFleet) withdrawStandby(target string) {
 	f.Helper()
 	_, err := f.origin.WithdrawStandby(target)
 	f.requireNoError(err)
+}
+
+func formatHostTarget(server *postgrestest.Server) string {
+	return formatSocketPath(getSocketDirectory(server))
+}
+
+// listUnlisted returns the targets of the awaited standbys outside url that have name.
+func (f *testFleet) listUnlisted(name string) (targets []string) {
+	f.requireNoError(f.connector.lineage.applyChange(func(l *lineage) {
+		for _, standby := range l.standbys.unlisted {
+			if standby.name == name && !standby.isWithdrawn {
+				targets = append(targets, standby.formatTarget())
+			}
+		}
+	}))
+	return targets
+}
+
+func (f *testFleet) withdrawUnlisted(name string) {
+	f.Helper()
+	for _, target := range f.listUnlisted(name) {
+		f.withdrawStandby(target)
+	}
+}
+
+// waitUntilPromotable also waits until the hosts of url account for every sender.
+func (f *testFleet) waitUntilPromotable(target string) {
+	f.Helper()
+	f.waitUntil(target+" is promotable", func() bool {
+		standbys, _ := f.origin.ListStandbys() // The origin may not have reached its log.
+		monitor := f.connector.getStandbyMonitor()
+		return slices.Contains(standbys, status.Standby{Name: target, State: status.StandbyPromotable}) && monitor != nil && monitor.isSettled()
+	})
 }
 
 // promoteStandby leaves the former primary running, with an outdated price:{1}.
@@ -60,31 +96,17 @@ func (f *testFleet) expectProgressFor(duration time.Duration) {
 	}
 }
 
-// startNamedStandby returns a standby that has acknowledged a marker. Without a slot, name is its application_name.
+// startNamedStandby returns a standby outside url that the origin awaits. Without a slot, name is its application_name.
 func (f *testFleet) startNamedStandby(name string, hasSlot bool) *postgrestest.Server {
 	setting := "cluster_name = '" + name + "'"
 	if hasSlot {
 		f.execute("SELECT pg_create_physical_replication_slot('" + name + "', true)")
 		setting = "primary_slot_name = '" + name + "'"
 	}
-	count := f.countStandbys(name)
+	count := len(f.listUnlisted(name))
 	standby := f.startStandby(setting)
-	f.waitForStandbyCount(name, count+1)
+	f.waitUntil("the origin awaits another standby named "+name, func() bool { return len(f.listUnlisted(name)) == count+1 })
 	return standby
-}
-
-func (f *testFleet) countStandbys(name string) (count int) {
-	f.requireNoError(f.connector.lineage.applyChange(func(l *lineage) {
-		if member := l.standbys.findMember(name); member != nil {
-			count = member.count
-		}
-	}))
-	return count
-}
-
-func (f *testFleet) waitForStandbyCount(name string, expected int) {
-	f.Helper()
-	f.waitUntil(fmt.Sprintf("%d standbys are named %s", expected, name), func() bool { return f.countStandbys(name) == expected })
 }
 
 func (f *testFleet) listServers(servers ...*postgrestest.Server) {
@@ -96,6 +118,21 @@ func (f *testFleet) listServers(servers ...*postgrestest.Server) {
 	f.config.URL = formatMultiHostURL(directories...)
 	f.startOrigin()
 	f.expectValue("price:{1}", "1.00")
+	f.waitUntilPromotable(formatHostTarget(servers[len(servers)-1]))
+}
+
+// appendHosts restarts the origin with the Unix sockets of servers after the one TCP host of url.
+func (f *testFleet) appendHosts(servers ...*postgrestest.Server) {
+	f.stopOrigin()
+	f.appendHostAddresses(servers...)
+	f.startOrigin()
+	f.waitUntilPromotable(formatHostTarget(servers[len(servers)-1]))
+}
+
+func (f *testFleet) appendHostAddresses(servers ...*postgrestest.Server) {
+	for _, server := range servers {
+		f.config.URL = strings.Replace(f.config.URL, "/postgres?", ","+url.QueryEscape(getSocketDirectory(server))+":5432/postgres?", 1)
+	}
 }
 
 // attachStandby makes standby stream from primary under name.
@@ -123,6 +160,7 @@ func (f *testFleet) startProofs() (stop func()) {
 }
 
 func TestPromotionOfAnUnlistedStandbyStopsEveryResult(t *testing.T) {
+	t.Parallel()
 	for name, hasSlot := range map[string]bool{"slot": true, "no slot": false} {
 		t.Run(name, func(t *testing.T) {
 			f := startFleet(t, productsSchema, priceTable)
@@ -139,7 +177,7 @@ func TestPromotionOfAnUnlistedStandbyStopsEveryResult(t *testing.T) {
 			if hasSlot {
 				f.execute("SELECT pg_replication_slot_advance('second', pg_current_wal_flush_lsn())")
 			}
-			f.waitForStatus(`"second": it is not streaming`)
+			f.waitForStatus(f.listUnlisted("second")[0] + `": it is not streaming`)
 			if outcome := f.backend.ApplyWrites([]origin.Write{{Key: []byte("price:{4}"), Value: []byte("6")}})()[0]; outcome.Status != wire.WriteRefused {
 				t.Fatalf("outcome is %+v, expected a refusal once the standby is missing", outcome)
 			}
@@ -153,7 +191,7 @@ func TestPromotionOfAnUnlistedStandbyStopsEveryResult(t *testing.T) {
 				t.Fatalf("create-log's evidence is %v, expected errMissingStandby", err)
 			}
 			f.startOrigin()
-			f.waitForStatus(`"second"`)
+			f.waitForStatus(`"second@`)
 			f.expectNoProgress()
 		})
 	}
@@ -174,8 +212,8 @@ func TestSlotStopsProgressOnlyIfItAppearedWhileTheOriginWasDown(t *testing.T) {
 	f.promoteStandby(standby)
 	f.startOrigin()
 	f.expectNoProgress()
-	f.waitForStatus(`"unseen"`)
-	f.withdrawStandby("unseen")
+	f.waitForStatus(`"unseen@slot"`)
+	f.withdrawStandby("unseen@slot")
 	f.restartOriginAt(f.server)
 	f.expectValue("price:{1}", "1.00")
 }
@@ -191,43 +229,52 @@ func TestMoveOfTheAddressToACopyStopsProgress(t *testing.T) {
 
 // The WAL sender of a standby that is cut off keeps running.
 func TestAttachedStandbyThatFlushesNothingStopsProgress(t *testing.T) {
-	f := startFleet(t, productsSchema, priceTable)
-	f.expectValue("price:{1}", "1.00")
-	f.startNamedStandby("first", false)
-	second := &testFleet{T: t, server: f.startNamedStandby("second", false)}
-	resume := second.pauseBackend("backend_type = 'walreceiver'")
-	f.expectNoProgress()
-	f.waitForStatus(`"second": it has not flushed`)
-	if missing := f.connector.getStandbyMonitor().listMissing(missingStandbyDelay); len(missing) != 1 {
-		t.Fatalf("missing standbys are %v, expected only the second", missing)
-	}
-	f.withdrawStandby("second")
-	f.expectProgressFor(time.Second)
-	_, err := f.origin.changeStandbys(func(set *standbySet) error { return set.restoreStandby("second") })
-	f.requireNoError(err)
-	f.expectNoProgress()
-	resume()
-	f.expectValue("price:{1}", "1.00")
-}
-
-func TestPlannedMaintenanceRefusesNoRead(t *testing.T) {
-	for _, target := range []string{"name", "host"} {
-		t.Run(target, func(t *testing.T) {
+	t.Parallel()
+	for name, isListed := range map[string]bool{"hosts in url": true, "unlisted": false} {
+		t.Run(name, func(t *testing.T) {
 			f := startFleet(t, productsSchema, priceTable)
-			standby := f.startListedStandby()
-			stopProofs := f.startProofs()
-			f.withdrawStandby(map[string]string{"name": defaultStandbyName, "host": formatSocketPath(getSocketDirectory(standby))}[target])
-			f.expectProgressFor(time.Second)
-			f.requireNoError(standby.Stop("fast"))
-			f.expectProgressFor(cdc.EvidenceTimeout + time.Second)
-			f.withdrawStandby(defaultStandbyName) // A script may repeat the command.
-			f.requireNoError(standby.Resume())
-			f.waitForStandbyCount(defaultStandbyName, 1)
-			stopProofs()
-			f.promoteStandby(standby)
+			f.expectValue("price:{1}", "1.00")
+			first, second := f.startNamedStandby("first", false), f.startNamedStandby("second", false)
+			target := f.listUnlisted("second")[0]
+			if isListed {
+				f.listServers(f.server, first, second)
+				target = formatHostTarget(second)
+			}
+			resume := (&testFleet{T: t, server: second}).pauseBackend("backend_type = 'walreceiver'")
 			f.expectNoProgress()
+			f.waitForStatus(target + `": it has not flushed`)
+			if missing := f.connector.getStandbyMonitor().listMissing(); len(missing) != 1 {
+				t.Fatalf("missing standbys are %v, expected only the second", missing)
+			}
+			f.withdrawStandby(target)
+			f.expectProgressFor(time.Second)
+			_, err := f.origin.RestoreStandby(target)
+			f.requireNoError(err)
+			f.expectNoProgress()
+			resume()
+			f.expectValue("price:{1}", "1.00")
 		})
 	}
+}
+
+// Both standbys have the default name, and the first has two addresses.
+func TestPlannedMaintenanceRefusesNoRead(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	standby, other := f.startStandby(), f.startStandby()
+	f.listBehindProxy(standby)
+	f.startOrigin()
+	f.appendHosts(standby, other)
+	stopProofs := f.startProofs()
+	f.withdrawStandby(formatHostTarget(standby))
+	f.expectProgressFor(time.Second)
+	f.requireNoError(standby.Stop("fast"))
+	f.expectProgressFor(cdc.EvidenceTimeout + time.Second)
+	f.withdrawStandby(formatHostTarget(standby)) // A script may repeat the command.
+	f.requireNoError(standby.Resume())
+	f.waitUntilPromotable(formatHostTarget(standby))
+	stopProofs()
+	f.promoteStandby(standby)
+	f.expectNoProgress()
 }
 
 func (f *testFleet) startClientProgram(name string, arguments ...string) {
@@ -259,6 +306,7 @@ func TestOtherReplicationClientsDelayNothing(t *testing.T) {
 }
 
 func TestAnotherClientCannotAcknowledgeForAStandby(t *testing.T) {
+	t.Parallel()
 	for name, startOther := range map[string]func(*testFleet){
 		"standby with the same name": func(f *testFleet) { f.startStandby() },
 		"archiver with the same name": func(f *testFleet) {
@@ -273,7 +321,7 @@ func TestAnotherClientCannotAcknowledgeForAStandby(t *testing.T) {
 			proxy := f.listBehindProxy(standby)
 			f.startOrigin()
 			f.expectValue("price:{1}", "1.00")
-			proxy.target.Store(new(postgrestest.Server))
+			proxy.disconnectTarget()
 			f.promoteStandby(standby)
 			startOther(f)
 			f.waitUntil("the other client streams", func() bool {
@@ -284,45 +332,44 @@ func TestAnotherClientCannotAcknowledgeForAStandby(t *testing.T) {
 	}
 }
 
-func TestEachOfTwoStandbysWithOneNameMustAcknowledge(t *testing.T) {
-	f := startFleet(t, productsSchema, priceTable)
-	f.expectValue("price:{1}", "1.00")
-	first, second := f.startNamedStandby("replica", false), f.startNamedStandby("replica", false)
-	if _, err := f.origin.WithdrawStandby("replica"); err == nil {
-		t.Fatal("withdrawStandby = nil, expected a refusal while both are attached")
+func TestRepeatedWithdrawalOfASharedNameKeepsTheOtherStandby(t *testing.T) {
+	t.Parallel()
+	for name, isListed := range map[string]bool{"hosts in url": true, "unlisted": false} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, productsSchema, priceTable)
+			f.expectValue("price:{1}", "1.00")
+			first, second := f.startNamedStandby("replica", false), f.startNamedStandby("replica", false)
+			target := f.listUnlisted("replica")[0]
+			if isListed {
+				f.listServers(f.server, first, second)
+				target = formatHostTarget(first)
+			}
+			if _, err := f.origin.WithdrawStandby("replica"); !errors.Is(err, errUnknownStandby) || !strings.Contains(err.Error(), target) {
+				t.Fatalf("WithdrawStandby = %v, expected errUnknownStandby and %s", err, target)
+			}
+			f.requireNoError(first.Stop("fast"))
+			f.expectNoProgress()
+			for range 2 {
+				f.withdrawStandby(target)
+				f.expectProgressFor(time.Second)
+			}
+			f.promoteStandby(second)
+			f.expectNoProgress()
+		})
 	}
-	f.requireNoError(first.Stop("fast"))
-	f.expectNoProgress()
-	f.withdrawStandby("replica")
-	f.expectProgressFor(time.Second)
-	f.promoteStandby(second)
-	f.expectNoProgress()
-}
-
-func TestCascadingStandbyInURLIsNamedUntilItIsWithdrawn(t *testing.T) {
-	f := startFleet(t, productsSchema, priceTable)
-	f.expectValue("price:{1}", "1.00")
-	cascading := (&testFleet{T: t, server: f.startNamedStandby("upstream", false)}).startStandby("cluster_name = downstream")
-	f.stopOrigin()
-	f.config.URL = formatMultiHostURL(getSocketDirectory(f.server), getSocketDirectory(cascading))
-	f.startOrigin()
-	f.waitForStatus("streams from another standby")
-	f.expectNoProgress()
-	f.withdrawStandby(formatSocketPath(getSocketDirectory(cascading)))
-	f.expectValue("price:{1}", "1.00")
 }
 
 func TestSwitchoverNeedsEveryOtherStandbyAndNoCommand(t *testing.T) {
-	for name, isListed := range map[string]bool{"hosts in url": true, "moving address": false} {
+	t.Parallel()
+	for name, hasMovingAddress := range map[string]bool{"fixed addresses": false, "moving address": true} {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t, productsSchema, "wal_keep_size = 256MB")
 			proxy := f.startProxy()
 			f.start(priceTable).expectValue("price:{1}", "1.00")
 			successor, other := f.startNamedStandby("second", false), f.startNamedStandby("third", false)
-			f.attachStandby(other, f.server, "third one")
-			f.waitForStandbyCount("third one", 1)
-			f.withdrawStandby("third")
-			if isListed {
+			if hasMovingAddress {
+				f.appendHosts(successor, other)
+			} else {
 				f.listServers(f.server, successor, other)
 			}
 			f.requireNoError(f.server.Stop("fast"))
@@ -330,8 +377,8 @@ func TestSwitchoverNeedsEveryOtherStandbyAndNoCommand(t *testing.T) {
 			proxy.target.Store(successor)
 			f.waitUntilFollowing(2)
 			f.expectNoProgress()
-			f.waitForStatus(`"third one": it is not streaming`)
-			f.attachStandby(other, successor, "third one")
+			f.waitForStatus(formatHostTarget(other) + `": it is not streaming`)
+			f.attachStandby(other, successor, "third")
 			f.expectValue("price:{1}", "7.00")
 			f.expectProgressFor(time.Second)
 			f.promoteStandby(other)
@@ -388,11 +435,11 @@ func TestSetupNeedsAClassOfEachStandby(t *testing.T) {
 		settings config.Postgres
 		expected string
 	}{
-		{config.Postgres{URL: f.config.URL, UnpromotableStandbys: []string{defaultStandbyName, "stopped"}}, `"listed" is not in url`},
-		{config.Postgres{URL: listedURL, PromotableStandbys: []string{"stopped"}}, `"walreceiver" is not in url`},
-		{config.Postgres{URL: listedURL, PromotableStandbys: []string{defaultStandbyName}}, `"stopped" is not in url`},
+		{config.Postgres{URL: f.config.URL, UnpromotableStandbys: []string{defaultStandbyName, "stopped"}}, `the standbys ["listed"] are attached`},
+		{config.Postgres{URL: listedURL, UnpromotableStandbys: []string{"stopped"}}, `["listed" "walreceiver"] are attached`},
+		{config.Postgres{URL: listedURL, UnpromotableStandbys: []string{defaultStandbyName}}, `["stopped"] are inactive`},
 		{config.Postgres{URL: listedURL, UnpromotableStandbys: []string{defaultStandbyName, "stopped", "listed"}}, "a standby in url is promotable"},
-		{config.Postgres{URL: listedURL, PromotableStandbys: []string{defaultStandbyName}, UnpromotableStandbys: []string{"stopped"}}, "<nil>"},
+		{config.Postgres{URL: listedURL, UnpromotableStandbys: []string{defaultStandbyName, "stopped"}}, "<nil>"},
 		{config.Postgres{URL: f.config.URL, Failover: config.FailoverFenced}, "<nil>"},
 	} {
 		if _, err := ClassifyStandbys(t.Context(), &test.settings); !strings.Contains(fmt.Sprint(err), test.expected) {
@@ -425,35 +472,14 @@ func TestFencedFleetOpensNoSessionAndWaitsForNoStandby(t *testing.T) {
 	f.expectRefusedHistory()
 }
 
-// Without a slot, the former sender of a standby that has reconnected runs until wal_sender_timeout.
-func TestReconnectedStandbyCountsOnce(t *testing.T) {
-	var set standbySet
-	var previous walSenders
-	for _, test := range []struct {
-		listing       senderListing
-		expectedCount int
-	}{
-		{senderListing{FlushedLSN: 100, Senders: walSenders{{ID: 1, FlushedLSN: 100}}}, 1},
-		{senderListing{FlushedLSN: 200, Senders: walSenders{{ID: 1, FlushedLSN: 150}, {ID: 2, FlushedLSN: 200}}}, 1},
-		{senderListing{FlushedLSN: 300, Senders: walSenders{{ID: 1, FlushedLSN: 150}, {ID: 2, FlushedLSN: 300}}}, 1},
-		{senderListing{FlushedLSN: 400, Senders: walSenders{{ID: 1, FlushedLSN: 250}, {ID: 2, FlushedLSN: 400}}}, 2},
-	} {
-		test.listing.adoptSenders(previous)
-		previous = test.listing.Senders
-		if set.recordListing(&test.listing, new(standbyPolicy)); set.members[0].count != test.expectedCount {
-			t.Errorf("count = %d after %+v, expected %d", set.members[0].count, test.listing, test.expectedCount)
-		}
-	}
-}
-
 func TestExitingSenderKeepsTheNameOfItsSlot(t *testing.T) {
 	listing := senderListing{Senders: walSenders{{ID: 1, Name: defaultStandbyName}}}
-	if !listing.adoptSenders(walSenders{{ID: 1, Name: "slot", HasSlot: true}}) || listing.Senders[0].Name != "slot" {
+	if !listing.adoptSenders(&senderListing{Senders: walSenders{{ID: 1, Name: "slot", HasSlot: true}}}) || listing.Senders[0].Name != "slot" {
 		t.Errorf("senders are %+v, expected one named slot", listing.Senders)
 	}
 }
 
-func TestReloadChangesTheListsOfStandbys(t *testing.T) {
+func TestReloadChangesTheUnpromotableStandbys(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	f.expectValue("price:{1}", "1.00")
 	f.requireNoError(f.startNamedStandby("reports", false).Stop("fast"))
@@ -461,8 +487,4 @@ func TestReloadChangesTheListsOfStandbys(t *testing.T) {
 	f.config.UnpromotableStandbys = []string{"reports"}
 	f.requireNoError(f.origin.Reload(t.Context(), new(*f.config)))
 	f.expectProgressFor(time.Second)
-	f.config.PromotableStandbys = []string{"absent"}
-	if err := f.origin.Reload(t.Context(), new(*f.config)); !errors.Is(err, errMissingStandby) {
-		t.Fatalf("Reload = %v, expected errMissingStandby", err)
-	}
 }

@@ -15,10 +15,10 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"golang.org/x/sync/errgroup"
 
-	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/connector/postgres/mapping"
 	"example.com/lodestar/internal/connector/postgres/protocol"
 	"example.com/lodestar/internal/origin/cdc"
+	"example.com/lodestar/internal/task"
 )
 
 const (
@@ -49,6 +49,8 @@ type stream struct {
 	watcher  *catalogWatcher
 	conn     *pgconn.PgConn
 	startLSN pglogrepl.LSN
+	// buffer, unless nil, holds what the stream has sent before the replica's activation.
+	buffer *streamBuffer
 	// receiveCount rises before and after each wait for a message, so it is odd during one.
 	receiveCount atomic.Uint64
 	// Receive sets decodeErr, and the transaction that was then being decoded, if any.
@@ -58,24 +60,37 @@ type stream struct {
 
 // OpenStream implements cdc.Session. The markers show that the stream is from the session's server.
 func (s *session) OpenStream() (cdc.Stream, error) {
+	if prepared, err := s.prepared.takeStream(); prepared != nil || err != nil {
+		return prepared, err
+	}
+	opened, err := s.connectStream(cmp.Or(pglogrepl.LSN(s.core.History.GetCursor().GetStart()), s.startLSN))
+	if err != nil {
+		return nil, err
+	}
+	if s.streams.unprintable.precedes(opened.startLSN) {
+		s.streams.unprintable = nil
+	}
+	if err := opened.start(s.ctx, s.streams.unprintable != nil); err != nil {
+		closeConnection(opened.conn)
+		if hasCode(err, codeUndefinedObject) {
+			return nil, fmt.Errorf("start replication: %w", err) // The next session can copy another replica's slot.
+		}
+		return nil, errors.Join(fmt.Errorf("start replication: %w", err), s.handleStreamError(err))
+	}
+	return opened, nil
+}
+
+// connectStream returns a stream that has yet to start.
+func (s *session) connectStream(startLSN pglogrepl.LSN) (*stream, error) {
 	conn, err := s.connectToServer(s.ctx, s.getApplicationName(), replicationSettings, protocol.CoalesceSegments)
 	if err != nil {
 		return nil, fmt.Errorf("open a replication connection, which lodestar postgres-setup checks: %w", err)
 	}
-	opened := &stream{session: s, watcher: s.watcher, conn: conn, startLSN: cmp.Or(pglogrepl.LSN(s.core.History.GetCursor().GetStart()), s.startLSN)}
-	if s.streams.unprintable.precedes(opened.startLSN) {
-		s.streams.unprintable = nil
-	}
-	if err = s.checkMonetaryLocale(conn); err == nil {
-		if err = opened.start(s.ctx, s.config.GetSlot(), opened.startLSN, s.streams.unprintable != nil); err != nil {
-			err = errors.Join(fmt.Errorf("start replication: %w", err), s.handleStreamError(err))
-		}
-	}
-	if err != nil {
+	if err := cmp.Or(s.labelConnection(s.ctx, conn), s.checkMonetaryLocale(conn)); err != nil {
 		closeConnection(conn)
 		return nil, err
 	}
-	return opened, nil
+	return &stream{session: s, watcher: s.watcher, conn: conn, startLSN: startLSN}, nil
 }
 
 // Receive implements cdc.Stream.
@@ -86,11 +101,17 @@ func (s *stream) Receive(ctx context.Context, sink *cdc.Sink) error {
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 	goroutines.Go(func() error {
 		decoder := newDecoder(s.session, sink)
-		s.decodeErr = s.receiveMessages(ctx, decoder)
+		if s.buffer != nil {
+			s.decodeErr, s.buffer = s.buffer.replayMessages(ctx, decoder), nil
+		}
+		if s.decodeErr == nil {
+			s.decodeErr = s.receiveMessages(func(data []byte) error { return decoder.handleMessage(ctx, data) }, nil)
+		}
 		s.interrupted = decoder.current
 		return fmt.Errorf("decode changes: %w", s.decodeErr)
 	})
-	goroutines.Go(func() error { return s.sendFeedback(ctx) })
+	getConfirmedLSN := func() pglogrepl.LSN { return pglogrepl.LSN(s.session.core.History.GetConfirmedSequence()) }
+	goroutines.Go(func() error { return s.sendFeedback(ctx, getConfirmedLSN, nil) })
 	return goroutines.Wait()
 }
 
@@ -106,11 +127,16 @@ func (s *stream) Close(cause error) error {
 		// An error of the applier is from a query, and says nothing about the stream.
 		return errors.Join(cause, s.session.handleStreamError(s.decodeErr))
 	}
+	return cmp.Or(s.awaitSlotRelease(), cdc.ErrStreamOutdated)
+}
+
+// awaitSlotRelease follows the closing of the stream's connection.
+func (s *stream) awaitSlotRelease() error {
 	const activeQuery = "SELECT count(*) FROM pg_replication_slots WHERE active_pid = $1::int8"
 	if err := pollUntilZero(s.session.ctx, s.watcher.catalog.conn, activeQuery, strconv.FormatUint(uint64(s.conn.PID()), 10)); err != nil {
 		return fmt.Errorf("wait for the previous stream to release the slot: %w", err)
 	}
-	return cdc.ErrStreamOutdated
+	return nil
 }
 
 // TakeSnapshot implements cdc.Stream.
@@ -155,30 +181,35 @@ func (s *session) checkMonetaryLocale(conn *pgconn.PgConn) error {
 	return fmt.Errorf("lc_monetary of a new connection is %q, expected %q", locale, expected)
 }
 
-func (s *stream) start(ctx context.Context, slot string, startLSN pglogrepl.LSN, isBinary bool) error {
+func (s *stream) start(ctx context.Context, isBinary bool) error {
 	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
 	defer cancel()
-	quoted := mapping.QuoteIdentifier(slot)
+	quoted, publication := mapping.QuoteIdentifier(s.session.getOwnSlot()), mapping.QuoteIdentifier(s.session.config.GetSlot())
 	if getMajorVersion(s.conn) >= failoverSlotVersion {
 		// Standbys with sync_replication_slots then keep a copy of the slot.
 		if err := s.conn.Exec(ctx, "ALTER_REPLICATION_SLOT "+quoted+" (FAILOVER true)").Close(); err != nil {
 			return err
 		}
 	}
-	options := pglogrepl.StartReplicationOptions{PluginArgs: []string{"proto_version '2'", "streaming 'on'", "messages 'true'", "publication_names '" + quoted + "'"}}
+	options := pglogrepl.StartReplicationOptions{PluginArgs: []string{"proto_version '2'", "streaming 'on'", "messages 'true'", "publication_names '" + publication + "'"}}
 	options.PluginArgs = append(options.PluginArgs, fmt.Sprintf("binary '%t'", isBinary))
-	return pglogrepl.StartReplication(ctx, s.conn, quoted, startLSN, options)
+	return pglogrepl.StartReplication(ctx, s.conn, quoted, s.startLSN, options)
 }
 
-// receiveMessages returns what ended the stream.
-func (s *stream) receiveMessages(ctx context.Context, decoder *decoder) error {
+// receiveMessages passes each message of pgoutput to handle. It returns what ended the stream, or nil between two messages once stopping is closed.
+func (s *stream) receiveMessages(handle func([]byte) error, stopping <-chan struct{}) error {
 	for {
+		select {
+		case <-stopping:
+			return nil
+		default:
+		}
 		s.receiveCount.Add(1)
 		message, err := s.conn.ReceiveMessage(context.Background())
 		s.receiveCount.Add(1)
 		switch message := message.(type) {
 		case *pgproto3.CopyData:
-			err = decodeCopyData(ctx, decoder, message.Data)
+			err = unwrapCopyData(message.Data, handle)
 		case *pgproto3.ErrorResponse:
 			err = pgconn.ErrorResponseToPgError(message)
 		case *pgproto3.CopyDone, *pgproto3.CommandComplete:
@@ -190,7 +221,7 @@ func (s *stream) receiveMessages(ctx context.Context, decoder *decoder) error {
 	}
 }
 
-func decodeCopyData(ctx context.Context, decoder *decoder, data []byte) error {
+func unwrapCopyData(data []byte, handle func([]byte) error) error {
 	if len(data) == 0 || data[0] != pglogrepl.XLogDataByteID {
 		return nil
 	}
@@ -198,15 +229,15 @@ func decodeCopyData(ctx context.Context, decoder *decoder, data []byte) error {
 	if err != nil {
 		return err
 	}
-	return decoder.handleMessage(ctx, wal.WALData)
+	return handle(wal.WALData)
 }
 
 // sendFeedback advances the slot, which keeps the first transaction that the next stream needs, and ends a silent
 // stream. Some releases send nothing while they skip a large transaction, so the timeout doubles until a marker arrives.
-func (s *stream) sendFeedback(ctx context.Context) error {
+func (s *stream) sendFeedback(ctx context.Context, getConfirmedLSN func() pglogrepl.LSN, stopping <-chan struct{}) error {
 	var lastCount uint64
 	var silence time.Duration
-	for clock.Sleep(ctx, feedbackInterval) == nil {
+	for (task.System{}).Wait(feedbackInterval, ctx.Done(), stopping) == task.TimedOut {
 		silence += feedbackInterval
 		if count := s.receiveCount.Load(); count != lastCount || count%2 == 0 {
 			lastCount, silence = count, 0
@@ -215,7 +246,7 @@ func (s *stream) sendFeedback(ctx context.Context) error {
 			s.session.streams.silentCount.Add(1)
 			return fmt.Errorf("%w for %v", errSilentStream, silence)
 		}
-		if err := s.sendStatus(pglogrepl.LSN(s.session.core.History.GetConfirmedSequence())); err != nil {
+		if err := s.sendStatus(getConfirmedLSN()); err != nil {
 			return fmt.Errorf("send a status update: %w", err)
 		}
 	}

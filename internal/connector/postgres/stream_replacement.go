@@ -22,7 +22,7 @@ const rereadQuery = "SELECT pg_current_wal_lsn() - restart_lsn > $2::int8 FROM p
 // isOutdated reports whether a stream that started now would let a family recover, or could use the text format again.
 func (s *stream) isOutdated(m *cdc.AppliedMarker) bool {
 	startLSN := pglogrepl.LSN(m.RestartSequence)
-	isAwaited := func(t *tracker) bool { return t.phase == phaseAwaitingStream && startLSN >= t.writersEndLSN }
+	isAwaited := func(t *tableTracker) bool { return t.phase == phaseAwaitingStream && startLSN >= t.writersEndLSN }
 	return !m.HasBacklog() && (s.session.streams.unprintable.precedes(startLSN) || slices.ContainsFunc(s.watcher.families.trackers, isAwaited))
 }
 
@@ -32,8 +32,8 @@ func (s *stream) shouldBeReplaced(m *cdc.AppliedMarker) (bool, error) {
 		s.session.streams.usableAt = time.Now()
 		return false, nil
 	}
-	if slices.ContainsFunc(s.watcher.families.trackers, (*tracker).mayBeCached) && time.Since(s.session.streams.usableAt) < maxReplacementDelay {
-		isCostly, err := queryText(s.session.ctx, s.watcher.catalog.conn, rereadQuery, s.session.config.GetSlot(), fmt.Sprint(maxRereadBytes))
+	if slices.ContainsFunc(s.watcher.families.trackers, (*tableTracker).mayBeCached) && time.Since(s.session.streams.usableAt) < maxReplacementDelay {
+		isCostly, err := queryText(s.session.ctx, s.watcher.catalog.conn, rereadQuery, s.session.getOwnSlot(), fmt.Sprint(maxRereadBytes))
 		if err != nil {
 			return false, fmt.Errorf("read the slot's restart_lsn: %w", err)
 		}

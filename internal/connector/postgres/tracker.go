@@ -51,8 +51,8 @@ var (
 	errAwaitingStream = fmt.Errorf("waiting for up to %v, until a new replication stream would not delay the other families", maxReplacementDelay)
 )
 
-// tracker follows the table of one family through its gaps and recoveries. It does no I/O.
-type tracker struct {
+// tableTracker follows the table of one family through its gaps and recoveries. It does no I/O.
+type tableTracker struct {
 	name  string
 	phase phase
 	// settings and table are those that were last checked. family is nil, and problem set, if they do not fit.
@@ -77,17 +77,17 @@ type tracker struct {
 }
 
 // mayBeCached reports whether a gap must discard the family's entries.
-func (t *tracker) mayBeCached() bool { return t.phase == phaseUnknown || t.phase == phaseReadable }
+func (t *tableTracker) mayBeCached() bool { return t.phase == phaseUnknown || t.phase == phaseReadable }
 
 // isSuspended reports whether decoding may follow DDL that no snapshot shows yet. The catalogs do not tell that from a
 // row lock or from DDL that will roll back, so the generation lasts: DDL that becomes visible is a gap then.
 // Until then the family has no proofs, reads or writes, and its changes are plain invalidations.
-func (t *tracker) isSuspended() bool {
+func (t *tableTracker) isSuspended() bool {
 	return t.phase == phaseReadable && t.family != nil && t.table.IsBeingAltered
 }
 
 // restart begins a recovery. The scope of an unfinished one carries over.
-func (t *tracker) restart(scope gapScope) {
+func (t *tableTracker) restart(scope gapScope) {
 	if t.phase != phaseReadable {
 		scope = max(scope, t.scope)
 	}
@@ -103,7 +103,7 @@ func (t *tracker) restart(scope gapScope) {
 }
 
 // checkTable takes the latest settings and table. If they do not continue the earlier ones, it returns the gap.
-func (t *tracker) checkTable(settings *config.PostgresTable, table *mapping.Table, publication string) *gap {
+func (t *tableTracker) checkTable(settings *config.PostgresTable, table *mapping.Table, publication string) *gap {
 	if t.settings == settings && t.table.Stamp == table.Stamp {
 		return nil
 	}
@@ -113,6 +113,10 @@ func (t *tracker) checkTable(settings *config.PostgresTable, table *mapping.Tabl
 		if family, _ = mapping.NewFamily(settings, table, mapping.Setup{SkipsCreatedPartitions: true}); family != nil {
 			t.deferredProblem, problems = problems.BuildError(), nil
 		}
+	}
+	// A recovery ignores a decoded TRUNCATE, so only a running generation survives a rewrite.
+	if t.phase == phaseReadable && family != nil {
+		t.definition.AdoptRewrite(&family.Definition)
 	}
 	t.settings, t.table, t.family, t.problem = settings, table, family, problems.BuildError()
 	switch {
@@ -143,7 +147,7 @@ func (t *tracker) checkTable(settings *config.PostgresTable, table *mapping.Tabl
 
 // advanceLayout is called once every transaction that has ended in seen is applied. DDL on
 // a column excludes writers, so each other transaction writes after any such DDL in seen.
-func (t *tracker) advanceLayout(seen *observation) (hasChanged bool) {
+func (t *tableTracker) advanceLayout(seen *observation) (hasChanged bool) {
 	if t.family == nil || t.definition.Layout == t.family.Definition.Layout {
 		return false
 	}
@@ -155,7 +159,7 @@ func (t *tracker) advanceLayout(seen *observation) (hasChanged bool) {
 }
 
 // advanceRecovery takes a marker of a stream that started at streamLSN, and reports whether a generation can start there.
-func (t *tracker) advanceRecovery(m *cdc.AppliedMarker, streamLSN pglogrepl.LSN) bool {
+func (t *tableTracker) advanceRecovery(m *cdc.AppliedMarker, streamLSN pglogrepl.LSN) bool {
 	if t.phase == phaseAwaitingWriters && m.ID >= t.firstMarkerID {
 		t.writers = dropEnded(t.writers, m)
 		if len(t.writers) == 0 {
@@ -169,7 +173,7 @@ func dropEnded(writers []transactionID, m *cdc.AppliedMarker) []transactionID {
 	return slices.DeleteFunc(writers, m.Snapshot.(*observation).snapshot.hasEnded)
 }
 
-func (t *tracker) buildDescription() cdc.FamilyDescription {
+func (t *tableTracker) buildDescription() cdc.FamilyDescription {
 	description := cdc.FamilyDescription{Name: t.name, IsSuspended: t.isSuspended()}
 	if t.family != nil {
 		description.Mapping = familyMapping{t.family}

@@ -12,19 +12,19 @@ import (
 // trackerSet holds a tracker for each family. It outlives sessions, and does no I/O.
 type trackerSet struct {
 	logger   *slog.Logger
-	trackers []*tracker
+	trackers []*tableTracker
 }
 
 // ensureTracker adds a tracker in phaseUnknown if the family has none.
-func (s *trackerSet) ensureTracker(name string) *tracker {
-	index := slices.IndexFunc(s.trackers, func(t *tracker) bool { return t.name == name })
+func (s *trackerSet) ensureTracker(name string) *tableTracker {
+	index := slices.IndexFunc(s.trackers, func(t *tableTracker) bool { return t.name == name })
 	if index < 0 {
-		index, s.trackers = len(s.trackers), append(s.trackers, &tracker{name: name})
+		index, s.trackers = len(s.trackers), append(s.trackers, &tableTracker{name: name})
 	}
 	return s.trackers[index]
 }
 
-func (s *trackerSet) restartFamily(t *tracker, scope gapScope) {
+func (s *trackerSet) restartFamily(t *tableTracker, scope gapScope) {
 	if t.restart(scope); t.problem != nil {
 		s.logger.Error("reads and writes of a family are refused until its table is repaired", "family", t.name, "error", t.problem)
 	}
@@ -40,6 +40,13 @@ func (c *connector) DescribeFamilies() (descriptions []cdc.FamilyDescription) {
 
 // DecodeState implements cdc.Connector.
 func (c *connector) DecodeState(encoded []byte) (cdc.State, error) {
+	c.families.trackers = nil
+	for _, table := range c.mappings.Load().families {
+		c.families.ensureTracker(table.GetFamily())
+	}
+	if err := c.lineage.load(); err != nil || encoded == nil {
+		return cdc.State{}, err
+	}
 	var decoded state
 	err := wire.Decode(encoded, &decoded)
 	for _, saved := range decoded.Families {

@@ -8,7 +8,7 @@ import (
 
 // A writer that ended just before the listing may commit after an earlier marker.
 func TestGenerationStartsAtAMarkerThatFollowsTheListing(t *testing.T) {
-	family := &tracker{phase: phaseAwaitingWriters, firstMarkerID: 2}
+	family := &tableTracker{phase: phaseAwaitingWriters, firstMarkerID: 2}
 	if family.advanceRecovery(&cdc.AppliedMarker{ID: 1, Snapshot: new(observation), Sequence: 10}, 0) {
 		t.Fatal("the generation starts at marker 1, expected firstMarkerID 2")
 	}

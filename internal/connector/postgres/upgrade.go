@@ -24,7 +24,7 @@ func (w *catalogWatcher) discardAfterUpgrade() error {
 			gaps = append(gaps, gap{t, scopePublication, "an earlier release may have stored the former text of an altered type"})
 		}
 	}
-	if err := w.reportGaps(gaps); err != nil || !slices.ContainsFunc(w.families.trackers, (*tracker).mayBeCached) {
+	if err := w.reportGaps(gaps); err != nil || !slices.ContainsFunc(w.families.trackers, (*tableTracker).mayBeCached) {
 		return err
 	}
 	w.logger.Warn("the origin's state is from a release that may have stored wrong values; all cached entries are discarded")

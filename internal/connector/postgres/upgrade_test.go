@@ -52,11 +52,7 @@ func TestUpgradeDiscardsEveryFamilyOnce(t *testing.T) {
 
 func TestUpgradedOriginDoesNotReturnToAFormerPrimary(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
-	successor := f.startListedStandby()
-	f.requireNoError(f.server.Stop("immediate"))
-	f.executeAt(successor, "SELECT pg_promote()")
-	f.executeAt(successor, "UPDATE products SET price = 7 WHERE id = 1")
-	f.expectValue("price:{1}", "7.00")
+	successor := f.failOverAndUpdatePrice()
 	f.stopOriginWithoutLineage()
 	f.requireNoError(errors.Join(successor.Stop("fast"), f.server.Resume()))
 	f.startOrigin()
@@ -71,6 +67,7 @@ func TestUpgradedOriginDoesNotReturnToAFormerPrimary(t *testing.T) {
 
 // The stored value stands for one that an earlier release got under a login trigger or from a standby_url, removed since.
 func TestUpgradeRemovesAWrongValueWhoseCauseWasRemoved(t *testing.T) {
+	t.Parallel()
 	for name, stopOrigin := range map[string]func(*testFleet){"format 2": (*testFleet).stopOriginWithFormatVersion2, "format 3": (*testFleet).stopOriginWithoutLineage} {
 		t.Run(name, func(t *testing.T) {
 			f := startFleet(t, productsSchema, priceTable)

@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"example.com/lodestar/internal/connector/postgres/mapping"
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/cdc"
 )
 
@@ -23,9 +26,12 @@ type pendingWrite struct {
 	family   *mapping.Family
 	row      *mapping.RowWrite
 	template *writeTemplate
-	// serverDeadline is Deadline as a value of mapping.ClockExpression, or nil.
-	serverDeadline []byte
-	isLocked       bool
+	// serverDeadline is Deadline as a value of mapping.ClockExpression, or 0.
+	serverDeadline int64
+	// isBatchable is cleared once a batch has not applied the write.
+	isBatchable bool
+	rowID       string
+	isLocked    bool
 	// hasShortTimeout is set if the write waits for locks for only minLockTimeout.
 	hasShortTimeout bool
 	lockTimeout     time.Duration
@@ -45,16 +51,34 @@ func (s *session) SendWrites(writes []*cdc.Write) error {
 	for index, write := range writes {
 		pending[index] = &pendingWrite{Write: write, family: getMapping(write.Family)}
 	}
+	parseRows(pending)
 	return s.writer.sendWrites(pending)
 }
 
-// parseRow rejects the write, and returns false, if no statement can apply it.
-func (w *pendingWrite) parseRow() bool {
-	var err error
-	if w.row, err = w.family.ParseWrite(&w.Write.Write); err != nil {
-		w.Reject(wire.WriteInvalid, err)
+// formatDeadline returns the argument of mapping.BuildDeadlineCheck.
+func formatDeadline(serverDeadline int64) []byte {
+	if serverDeadline == 0 {
+		return nil
 	}
-	return err == nil
+	return strconv.AppendInt(nil, serverDeadline, 10)
+}
+
+// parseRows rejects the writes that no statement can apply. The server is idle meanwhile, so a large group uses several cores.
+func parseRows(writes []*pendingWrite) {
+	var parsing sync.WaitGroup
+	for part := range slices.Chunk(writes, origin.MinTakenWrites) {
+		parsing.Go(func() {
+			for _, w := range part {
+				var err error
+				if w.row, err = w.family.ParseWrite(&w.Write.Write); err != nil {
+					w.Reject(wire.WriteInvalid, err)
+				} else {
+					w.rowID = w.buildRowID()
+				}
+			}
+		})
+	}
+	parsing.Wait()
 }
 
 func (w *pendingWrite) getKeyArguments() [][]byte {
@@ -72,38 +96,16 @@ func (w *pendingWrite) sendTableLock(pipeline *pgconn.Pipeline) {
 	pipeline.SendPrepare("", "EXPLAIN DELETE FROM "+w.family.TableName, nil)
 }
 
-// probeRow sets isInsert or rejection. The pipeline's only unread result must be that of sendTableLock.
-func (w *pendingWrite) probeRow(pipeline *pgconn.Pipeline) error {
-	w.template.probe.send(pipeline, w.getKeyArguments())
-	pipeline.SendFlushRequest()
-	if err := pipeline.Flush(); err != nil {
-		return err
-	}
-	result, err := pipeline.GetResults()
-	if plan, isPlan := result.(*pgconn.ResultReader); isPlan {
-		_, err = plan.Close()
-	}
-	if result = nil; err == nil {
-		result, err = pipeline.GetResults()
-	}
-	if rows, isRows := result.(*pgconn.ResultReader); isRows {
-		var tag pgconn.CommandTag
-		tag, err = rows.Close()
-		w.isInsert = tag.RowsAffected() == 0
-	}
-	return w.recordError(err)
-}
-
 func (w *pendingWrite) sendStatements(pipeline *pgconn.Pipeline, token []byte) {
 	defer pipeline.SendPipelineSync()
-	if w.IsRejected() {
+	if w.IsRejected() || w.IsUnmet() {
 		return
 	}
 	keyArguments, change := w.getKeyArguments(), &w.template.change
 	if w.isInsert {
 		change = &w.template.insert
 	}
-	w.template.message.send(pipeline, append(keyArguments, token, fmt.Appendf(nil, "write %d ", w.ID), w.serverDeadline))
+	w.template.message.send(pipeline, append(keyArguments, token, fmt.Appendf(nil, "write %d ", w.ID), formatDeadline(w.serverDeadline)))
 	change.send(pipeline, w.row.Arguments)
 	if w.IsDelete {
 		w.template.undeleted.send(pipeline, keyArguments)
@@ -135,9 +137,12 @@ func (w *pendingWrite) readResults(pipeline *pgconn.Pipeline, warningCount *int)
 		result, err := pipeline.GetResults()
 		switch result := result.(type) {
 		case *pgconn.PipelineSync:
+			if w.template.probe.Text != "" {
+				err = readCommitResult(pipeline)
+			}
 			// A cancelled wait for a standby only warns.
 			w.IsDurable = *warningCount == earlierWarningCount
-			return nil
+			return w.recordError(err)
 		case *pgconn.StatementDescription:
 		case *pgconn.ResultReader:
 			var tag pgconn.CommandTag
@@ -154,6 +159,24 @@ func (w *pendingWrite) readResults(pipeline *pgconn.Pipeline, warningCount *int)
 			return err
 		}
 	}
+}
+
+// readCommitResult reads through the Sync of the COMMIT that ends a transaction block.
+func readCommitResult(pipeline *pgconn.Pipeline) error {
+	results, err := readThroughSync(pipeline)
+	if len(results) == 0 {
+		return err
+	}
+	return ignoreErrorAfterCommit(results[0].CommandTag, err)
+}
+
+// ignoreErrorAfterCommit returns nil for a statement error that has followed a successful COMMIT, whose result is commitTag.
+// A cancel request stays pending during a commit, and raises its error if the server then logs the statement's duration.
+func ignoreErrorAfterCommit(commitTag pgconn.CommandTag, err error) error {
+	if commitTag.String() == "COMMIT" && getStatementError(err) != nil {
+		return nil
+	}
+	return err
 }
 
 // recordError rejects the write if the server rejected its statement, and returns any other error.
@@ -175,7 +198,7 @@ func (w *pendingWrite) recordError(err error) error {
 	switch rollback {
 	case mapping.RollbackMissingRow:
 		w.Reject(wire.WriteInvalid, errors.New(w.family.ExplainUnwrittenKey()))
-	case mapping.RollbackEquatedKey, mapping.RollbackChangedIdentity:
+	case mapping.RollbackEquatedKey, mapping.RollbackChangedIdentity, mapping.RollbackExcludedRow, mapping.RollbackLeftFilter:
 		w.Reject(wire.WriteInvalid, fmt.Errorf("%s: %s", w.family.TableName, rollback))
 	case mapping.RollbackChangedDefinition, mapping.RollbackExpired, mapping.RollbackConcurrentInsert, mapping.RollbackConcurrentDelete:
 		w.Reject(wire.WriteRefused, fmt.Errorf("%s: %s", w.family.TableName, rollback))

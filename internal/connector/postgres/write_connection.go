@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/connector/postgres/mapping"
+	"example.com/lodestar/internal/origin/cdc"
 )
 
 // writeConnectionLifetime bounds the age of what a backend keeps until it exits: the
@@ -21,9 +24,13 @@ var errCancelForbidden = errors.New("a cancel request would make a write visible
 
 // writeConnection is a connection for writes, with the state of its backend.
 type writeConnection struct {
-	conn      *pgconn.PgConn
-	prepared  map[string]*pgconn.StatementDescription
-	templates map[templateKey]*writeTemplate
+	conn       *pgconn.PgConn
+	label      epochLabel
+	prepared   map[string]*pgconn.StatementDescription
+	templates  map[templateKey]*writeTemplate
+	batchRules map[*mapping.Family]*batchRules
+	// fixedStatements is keyed by text.
+	fixedStatements map[string]*writeStatement
 	// currentTimeout is the lock_timeout of conn.
 	currentTimeout time.Duration
 	// standbyCommitMode is the synchronous_commit of a write while there are synchronous standbys.
@@ -34,10 +41,13 @@ type writeConnection struct {
 }
 
 func (s *session) openWriteConnection() (_ *writeConnection, err error) {
-	c := &writeConnection{prepared: map[string]*pgconn.StatementDescription{}, templates: map[templateKey]*writeTemplate{}, currentTimeout: lockTimeout}
+	c := &writeConnection{
+		prepared: map[string]*pgconn.StatementDescription{}, templates: map[templateKey]*writeTemplate{}, currentTimeout: lockTimeout,
+		batchRules: map[*mapping.Family]*batchRules{}, fixedStatements: map[string]*writeStatement{},
+	}
 	var isEstablished atomic.Bool
 	defer isEstablished.Store(true)
-	c.conn, err = s.connectToServer(s.ctx, "lodestar-writer "+s.config.GetSlot(), writeSettings, func(options *pgconn.Config) {
+	c.conn, err = s.connectToServer(s.ctx, s.getWriterName(), writeSettings, func(options *pgconn.Config) {
 		options.OnNotice = func(*pgconn.PgConn, *pgconn.Notice) { c.warningCount++ }
 		// pgconn dials again to send a cancel request whenever it abandons a connection, and has no option against that.
 		dialAddress := options.DialFunc
@@ -59,9 +69,10 @@ func (s *session) openWriteConnection() (_ *writeConnection, err error) {
 }
 
 func (c *writeConnection) configureBackend(s *session) (err error) {
-	if err := s.checkSameServer(s.ctx, c.conn); err != nil {
+	if err := cmp.Or(s.checkSameServer(s.ctx, c.conn), s.labelConnection(s.ctx, c.conn)); err != nil {
 		return err
 	}
+	c.label = s.label
 	if c.monetaryLocale, err = queryText(s.ctx, c.conn, "SHOW lc_monetary"); err != nil {
 		return err
 	}
@@ -128,6 +139,12 @@ func (w *writer) replaceConnection() error {
 	if next.monetaryLocale != w.monetaryLocale {
 		closeConnection(next.conn) // It could not parse the values that the session's other connections print.
 		return fmt.Errorf("lc_monetary of a new write connection is %q, expected %q", next.monetaryLocale, w.monetaryLocale)
+	}
+	ctx, cancel := context.WithTimeout(w.session.ctx, cdc.EvidenceTimeout)
+	defer cancel()
+	if w.session.core.ConfirmEpoch(ctx) != nil {
+		closeConnection(next.conn) // A successor may have missed it.
+		return nil                 //nolint:nilerr // The session outlasts an outage of the log.
 	}
 	w.mutex.Lock()
 	previous := w.conn

@@ -9,7 +9,7 @@ import (
 	"example.com/lodestar/internal/origin"
 )
 
-// No marker runs while the names are swapped, and a delete that finds no row leaves no evidence in the stream.
+// No marker runs while the names are swapped, and a delete that finds no row leaves no trace in the stream.
 func TestDeleteUnderSwappedNamesIsNoTombstone(t *testing.T) {
 	t.Parallel()
 	for name, swap := range map[string]string{

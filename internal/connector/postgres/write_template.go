@@ -14,15 +14,20 @@ import (
 const maxPreparedStatements = 512
 
 // messageFormat is a write's first statement, with its prefix, its name, an expression for the key's existence, a commit mode, and the check of its deadline.
-// If there are synchronous standbys, it makes the write wait for them before it becomes visible.
-const messageFormat = `SELECT pg_catalog.pg_logical_emit_message(true, %s, pg_catalog.concat(%s, %s)),
-	CASE WHEN pg_catalog.current_setting('synchronous_standby_names') OPERATOR(pg_catalog.<>) '' THEN pg_catalog.set_config('synchronous_commit', '%s', true) END, %s`
+const messageFormat = `SELECT pg_catalog.pg_logical_emit_message(true, %s, pg_catalog.concat(%s, %s)), %s, %s`
+
+// buildCommitMode returns an expression that makes its transaction wait for any synchronous standbys before it becomes visible.
+func (c *writeConnection) buildCommitMode() string {
+	return `CASE WHEN pg_catalog.current_setting('synchronous_standby_names') OPERATOR(pg_catalog.<>) '' THEN pg_catalog.set_config('synchronous_commit', '` + c.standbyCommitMode + `', true) END`
+}
 
 // writeTemplate holds the statements of the writes of one shape. The server is idle while the writer builds them, so it keeps them.
 type writeTemplate struct {
 	message, change, check writeStatement
+	// canBatch is the result of mapping.Family.CanBatch.
+	canBatch bool
 	// These may have no text; see mapping.WriteStatements.
-	undeleted, probe, insert writeStatement
+	undeleted, probe, insert, beforeProbe, afterProbe writeStatement
 }
 
 type templateKey struct {
@@ -44,41 +49,42 @@ func (s *writeStatement) send(pipeline *pgconn.Pipeline, arguments [][]byte) {
 	}
 }
 
-func (w *writer) getTemplate(write *pendingWrite) *writeTemplate {
+func (c *writeConnection) getTemplate(write *pendingWrite) *writeTemplate {
 	key := templateKey{write.family, write.row.GetShape()}
-	if template := w.templates[key]; template != nil {
+	if template := c.templates[key]; template != nil {
 		return template
 	}
-	if len(w.templates) >= maxPreparedStatements {
-		clear(w.templates)
+	if len(c.templates) >= maxPreparedStatements {
+		clear(c.templates)
 	}
 	built := write.family.BuildWriteStatements(write.row)
 	message := &built.Existence
 	if write.IsDelete {
 		message.Text += ", ' ', pg_catalog.pg_current_snapshot(), ' ', " + built.NoEffect
 	}
-	message.Text = fmt.Sprintf(messageFormat, message.AddText(), message.AddText(), message.Text, w.standbyCommitMode, mapping.BuildDeadlineCheck(message.AddText()))
+	message.Text = fmt.Sprintf(messageFormat, message.AddText(), message.AddText(), message.Text, c.buildCommitMode(), mapping.BuildDeadlineCheck(message.AddText()))
 	built.Check.Text = fmt.Sprintf(commitLockFormat, built.Check.Text)
-	w.templates[key] = &writeTemplate{
+	c.templates[key] = &writeTemplate{
 		message: writeStatement{Statement: *message}, change: writeStatement{Statement: built.Change}, check: writeStatement{Statement: built.Check},
 		undeleted: writeStatement{Statement: built.Undeleted}, probe: writeStatement{Statement: built.Probe}, insert: writeStatement{Statement: built.Insert},
+		beforeProbe: writeStatement{Statement: built.BeforeProbe}, afterProbe: writeStatement{Statement: built.AfterProbe}, canBatch: write.family.CanBatch(write.row),
 	}
-	return w.templates[key]
+	return c.templates[key]
 }
 
 // prepareStatement does nothing if the connection has too many prepared statements.
-func (w *writer) prepareStatement(ctx context.Context, statement *writeStatement, timeout time.Duration) error {
+func (c *writeConnection) prepareStatement(ctx context.Context, statement *writeStatement, timeout time.Duration) error {
 	if statement.prepared != nil || statement.Text == "" {
 		return nil
 	}
 	key := statement.Text + mapping.FormatNumbers(statement.Types)
-	if w.prepared[key] == nil && len(w.prepared) < maxPreparedStatements {
-		prepared, err := w.parseStatement(ctx, fmt.Sprint("write", len(w.prepared)), statement, timeout)
+	if c.prepared[key] == nil && len(c.prepared) < maxPreparedStatements {
+		prepared, err := c.parseStatement(ctx, fmt.Sprint("write", len(c.prepared)), statement, timeout)
 		if err != nil {
 			return err
 		}
-		w.prepared[key] = prepared
+		c.prepared[key] = prepared
 	}
-	statement.prepared = w.prepared[key]
+	statement.prepared = c.prepared[key]
 	return nil
 }

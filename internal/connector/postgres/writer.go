@@ -16,31 +16,35 @@ import (
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/connector/postgres/mapping"
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/cdc"
 )
 
 var writeSettings = map[string]string{"lock_timeout": fmt.Sprint(lockTimeout.Milliseconds()), "statement_timeout": "2s"}
 
-var errSlowWrites = fmt.Errorf("earlier writes took over %v; each SET of a table with a statement trigger or rule needs two round trips to PostgreSQL", groupLockTimeout)
+var errSlowWrites = fmt.Errorf("earlier writes took over %v; each conditional write, and each SET of a table with a statement trigger or rule, needs two round trips to PostgreSQL", groupLockTimeout)
 
-// writer holds the one connection that carries writes, which keeps them in order.
+// writer holds the connection that carries writes in order, and those that help it with batches.
 type writer struct {
 	// wasUsed is set by each write. renewals has a receiver while the connection is idle and has expired.
 	wasUsed  atomic.Bool
 	renewals chan chan struct{}
 
 	session *session
+	// extraDemand has an element if batches have queued since extraConnections were opened.
+	extraDemand chan struct{}
 
 	mutex sync.Mutex // guards the fields below
 	// writeConnection is nil unless the writer is open.
 	*writeConnection
-	locks *lockWaits
+	extraConnections []*writeConnection
+	locks            *lockWaits
 	// isExclusive is set once the writers of earlier sessions have exited.
 	isExclusive bool
 }
 
 func newWriter(s *session) *writer {
-	return &writer{renewals: make(chan chan struct{}), session: s, locks: newLockWaits()}
+	return &writer{renewals: make(chan chan struct{}), extraDemand: make(chan struct{}, 1), session: s, locks: newLockWaits()}
 }
 
 func (w *writer) open() (err error) {
@@ -48,7 +52,7 @@ func (w *writer) open() (err error) {
 		return err
 	}
 	w.session.registerConnection(w.conn, nil)
-	return w.terminateEarlierWriters(w.session.ctx)
+	return nil
 }
 
 // close waits until the connection is unused. The session must have ended.
@@ -58,8 +62,7 @@ func (w *writer) close() {
 	w.writeConnection = nil
 }
 
-// sendWrites pipelines a transaction per write, so that a rejected one fails alone.
-// It returns an error only if the connection is unusable.
+// sendWrites returns an error only if the connection is unusable.
 func (w *writer) sendWrites(writes []*pendingWrite) error {
 	w.awaitRenewal()
 	w.mutex.Lock()
@@ -69,8 +72,11 @@ func (w *writer) sendWrites(writes []*pendingWrite) error {
 	}
 	ctx, cancel := context.WithCancel(w.session.ctx)
 	defer cancel()
-	processID := w.conn.PID()
-	defer time.AfterFunc(statementTimeout+groupLockTimeout, func() { w.cancelUnlessReplicating(ctx, processID, cancel) }).Stop()
+	processIDs := []uint32{w.conn.PID()}
+	for _, extra := range w.extraConnections {
+		processIDs = append(processIDs, extra.conn.PID())
+	}
+	defer time.AfterFunc(statementTimeout+groupLockTimeout, func() { w.cancelUnlessReplicating(ctx, processIDs, cancel) }).Stop()
 	if err := w.terminateEarlierWriters(ctx); err != nil || !w.isExclusive {
 		for _, write := range writes {
 			write.Reject(wire.WriteRefused, errEarlierWriter)
@@ -78,7 +84,7 @@ func (w *writer) sendWrites(writes []*pendingWrite) error {
 		return err
 	}
 	w.locks.dropExpired(time.Now())
-	go w.locks.sampleBackend(ctx, w.session, processID)
+	go w.locks.sampleBackend(ctx, w.session, processIDs[0])
 	var accepted []*pendingWrite
 	probedFamilies := map[*mapping.Family]bool{}
 	for _, write := range writes {
@@ -89,10 +95,27 @@ func (w *writer) sendWrites(writes []*pendingWrite) error {
 			accepted = append(accepted, write)
 		}
 	}
-	if err := w.convertDeadlines(ctx, accepted); err != nil {
+	if err := cmp.Or(w.selectBatchable(ctx, accepted), w.convertDeadlines(ctx, accepted)); err != nil {
 		return err
 	}
-	return w.runPipeline(ctx, accepted)
+	return newWriteGroup(w, accepted).run(ctx)
+}
+
+// selectBatchable sets isBatchable. It returns an error only if the connection is unusable.
+func (w *writer) selectBatchable(ctx context.Context, writes []*pendingWrite) error {
+	if len(writes) < minBatchWrites {
+		return nil
+	}
+	for _, write := range writes {
+		if write.template.canBatch {
+			rules, err := w.loadBatchRules(ctx, write.family)
+			if err != nil {
+				return write.recordError(err)
+			}
+			write.isBatchable = rules.IsAllowed
+		}
+	}
+	return nil
 }
 
 // convertDeadlines sets the serverDeadline of writes, which can wait in the server's socket for as long as an earlier one waits for a
@@ -105,19 +128,22 @@ func (w *writer) convertDeadlines(ctx context.Context, writes []*pendingWrite) e
 	serverMicroseconds, parseErr := strconv.ParseInt(text, 10, 64)
 	now := clock.Now()
 	for _, write := range writes {
-		if write.Deadline != 0 {
-			write.serverDeadline = strconv.AppendInt(nil, serverMicroseconds+write.Deadline.Sub(now).Microseconds(), 10)
+		if write.Deadline == 0 {
+			continue
+		}
+		if write.serverDeadline = serverMicroseconds + write.Deadline.Sub(now).Microseconds(); write.Deadline <= now {
+			write.Reject(wire.WriteRefused, fmt.Errorf("%s: %s", write.family.TableName, mapping.RollbackExpired))
 		}
 	}
 	return cmp.Or(err, parseErr)
 }
 
-// cancelUnlessReplicating calls cancel unless the writer's backend waits for a synchronous standby. A timeout ends the session, and with it all reads.
-func (w *writer) cancelUnlessReplicating(ctx context.Context, processID uint32, cancel func()) {
+// cancelUnlessReplicating calls cancel unless one of the writer's backends waits for a synchronous standby. A timeout ends the session, and with it all reads.
+func (w *writer) cancelUnlessReplicating(ctx context.Context, processIDs []uint32, cancel func()) {
 	defer cancel()
 	for {
-		event, _ := w.session.cancelProbe.queryText(w.session.ctx, "SELECT wait_event FROM "+activityView+" WHERE pid = $1::int8", fmt.Sprint(processID))
-		if event != "SyncRep" || clock.Sleep(ctx, statementTimeout) != nil {
+		isReplicating, _ := w.session.cancelProbe.queryText(w.session.ctx, "SELECT bool_or(wait_event = 'SyncRep') FROM "+activityView+" WHERE pid = ANY ($1::int8[])", mapping.FormatNumbers(processIDs))
+		if isReplicating != "t" || clock.Sleep(ctx, statementTimeout) != nil {
 			break
 		}
 	}
@@ -126,7 +152,7 @@ func (w *writer) cancelUnlessReplicating(ctx context.Context, processID uint32, 
 
 // prepareWrite sets the write's statements or its rejection. It returns an error only if the connection is unusable.
 func (w *writer) prepareWrite(ctx context.Context, write *pendingWrite, probedFamilies map[*mapping.Family]bool) error {
-	if !write.parseRow() {
+	if write.IsRejected() {
 		return nil
 	}
 	if err := w.session.writeFailures.CheckUnlocked(write.Family); err != nil {
@@ -144,10 +170,10 @@ func (w *writer) prepareWrite(ctx context.Context, write *pendingWrite, probedFa
 		// Parsing takes the table's lock, so a locked table costs one timeout instead of one per write.
 		_, err = w.parseStatement(ctx, "", &template.change, write.lockTimeout)
 	}
-	statements := []*writeStatement{&template.check}
+	statements := []*writeStatement{&template.check, &template.beforeProbe}
 	// The generic plan of a prepared statement would lock every partition.
 	if len(write.family.Table.Members) == 1 {
-		statements = append(statements, &template.message, &template.change, &template.undeleted, &template.probe, &template.insert)
+		statements = append(statements, &template.message, &template.change, &template.undeleted, &template.probe, &template.insert, &template.afterProbe)
 	}
 	for _, statement := range statements {
 		if err == nil {
@@ -164,27 +190,29 @@ func (w *writer) prepareWrite(ctx context.Context, write *pendingWrite, probedFa
 }
 
 // parseStatement waits for the statement's locks for at most timeout each.
-func (w *writer) parseStatement(ctx context.Context, name string, statement *writeStatement, timeout time.Duration) (*pgconn.StatementDescription, error) {
-	if timeout != w.currentTimeout {
-		if _, err := queryText(ctx, w.conn, buildLockTimeoutStatement(timeout)); err != nil {
+func (c *writeConnection) parseStatement(ctx context.Context, name string, statement *writeStatement, timeout time.Duration) (*pgconn.StatementDescription, error) {
+	if timeout != c.currentTimeout {
+		if _, err := queryText(ctx, c.conn, buildLockTimeoutStatement(timeout)); err != nil {
 			return nil, err
 		}
-		w.currentTimeout = timeout
+		c.currentTimeout = timeout
 	}
-	return w.conn.Prepare(ctx, name, statement.Text, statement.Types)
+	return c.conn.Prepare(ctx, name, statement.Text, statement.Types)
 }
 
 func buildLockTimeoutStatement(timeout time.Duration) string {
 	return fmt.Sprint("SET lock_timeout = ", timeout.Milliseconds())
 }
 
-// runPipeline applies writes, in one round trip for each maxUnreadLockWait, and up to two more for each write with a probe.
-func (w *writer) runPipeline(ctx context.Context, writes []*pendingWrite) error {
-	pipeline := &writePipeline{Pipeline: w.conn.StartPipeline(ctx), writer: w, probeDeadline: time.Now().Add(groupLockTimeout)}
-	pipeline.fullTimeout = min(max(groupLockTimeout/time.Duration(max(len(writes), 1)), minLockTimeout), lockTimeout)
+// runPipeline applies each of writes in its own transaction, in one round trip for each maxUnreadLockWait, and up to two more for each write with a probe.
+// It returns the prefix for which the group had time.
+func (w *writer) runPipeline(ctx context.Context, writes []*pendingWrite, group *writeGroup) ([]*pendingWrite, error) {
+	pipeline := &writePipeline{Pipeline: w.conn.StartPipeline(ctx), writer: w, group: group, probedStates: map[string]*origin.Write{}}
 	var err error
 	for index := 0; index < len(writes) && err == nil; index++ {
-		err = pipeline.sendWrite(writes[index])
+		if err = pipeline.sendWrite(writes[index]); group.isOutOfTime() {
+			writes = writes[:index+1]
+		}
 	}
 	if err == nil {
 		pipeline.setLockTimeout(lockTimeout)
@@ -194,29 +222,36 @@ func (w *writer) runPipeline(ctx context.Context, writes []*pendingWrite) error 
 	for index := 0; index < len(writes) && err == nil; index++ {
 		err = writes[index].refuseIfInserted(ctx, w.conn)
 	}
-	return err
+	return writes, err
 }
 
-// writePipeline carries one group of writes, and the transactions that set their lock_timeout.
+// writePipeline carries consecutive single writes, and the transactions that set their lock_timeout.
 type writePipeline struct {
 	*pgconn.Pipeline
 	writer *writer
-	// probeDeadline keeps the round trips of a large group from ending the session.
-	probeDeadline time.Time
-	// fullTimeout is the lock_timeout of a write without hasShortTimeout.
-	fullTimeout time.Duration
+	group  *writeGroup
 	// unread has nil for a transaction that sets lock_timeout.
 	unread         []*pendingWrite
 	unreadLockWait time.Duration
+	// probedStates holds the states that have failed a condition since the last change was sent. The group's later
+	// writes had been received by then, so they can fail on the same state. Most of those to a contended key do.
+	probedStates map[string]*origin.Write
 }
 
 func (p *writePipeline) sendWrite(write *pendingWrite) error {
+	if write.IsRejected() {
+		return nil
+	}
+	if state := p.probedStates[string(write.Key)]; state != nil && write.Condition != nil && write.CanFailOn(state) {
+		write.CheckCondition(state, nil)
+		return nil
+	}
 	if p.unreadLockWait >= maxUnreadLockWait {
 		if err := p.readResults(); err != nil {
 			return err
 		}
 	}
-	if !p.writer.locks.admitWrite(write, p.fullTimeout) {
+	if !p.writer.locks.admitWrite(write, p.group.fullTimeout) {
 		return nil
 	}
 	p.setLockTimeout(write.lockTimeout)
@@ -224,18 +259,30 @@ func (p *writePipeline) sendWrite(write *pendingWrite) error {
 		if err := p.readResults(); err != nil {
 			return err
 		}
-		if time.Now().After(p.probeDeadline) {
+		if time.Now().After(p.group.probeDeadline) {
 			write.Reject(wire.WriteRefused, errSlowWrites)
 			return nil
 		}
 	}
-	write.sendTableLock(p.Pipeline)
-	if write.template.probe.Text != "" {
-		if err := write.probeRow(p.Pipeline); err != nil {
+	var state *origin.Write
+	if write.template.probe.Text == "" {
+		write.sendTableLock(p.Pipeline)
+	} else {
+		var err error
+		if state, err = write.probeRow(p.Pipeline); err != nil {
 			return err
 		}
 	}
-	write.sendStatements(p.Pipeline, []byte(p.writer.session.token))
+	if write.IsUnmet() {
+		p.probedStates[string(write.Key)] = state
+	} else {
+		clear(p.probedStates) // A trigger can change any key.
+	}
+	if write.sendStatements(p.Pipeline, []byte(p.writer.session.token)); write.template.probe.Text != "" {
+		// It has its own Sync, because after an error it must still end the block.
+		p.SendQueryParams("COMMIT", nil, nil, nil, nil)
+		p.SendPipelineSync()
+	}
 	p.unread, p.unreadLockWait = append(p.unread, write), p.unreadLockWait+write.lockTimeout
 	return nil
 }
@@ -245,23 +292,11 @@ func (p *writePipeline) readResults() error {
 	err := p.Flush()
 	for p.unreadLockWait = 0; len(p.unread) > 0 && err == nil; p.unread = p.unread[1:] {
 		if write := p.unread[0]; write == nil {
-			err = p.readThroughSync()
+			_, err = readThroughSync(p.Pipeline)
 		} else {
 			err = write.readResults(p.Pipeline, &p.writer.warningCount)
 			p.writer.locks.recordResult(write, time.Now())
 		}
-	}
-	return err
-}
-
-func (p *writePipeline) readThroughSync() (err error) {
-	for isSync := false; !isSync && err == nil; {
-		var result any
-		result, err = p.GetResults()
-		if rows, isRows := result.(*pgconn.ResultReader); isRows {
-			_, err = rows.Close()
-		}
-		_, isSync = result.(*pgconn.PipelineSync)
 	}
 	return err
 }

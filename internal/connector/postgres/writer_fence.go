@@ -19,7 +19,7 @@ const commitLockKeyPrefix = `x'4c6f646500000000'::bigint OPERATOR(pg_catalog.+) 
 const commitLockFormat = `SELECT CASE WHEN pg_catalog.current_setting('synchronous_commit') OPERATOR(pg_catalog.<>) 'off'
 	THEN pg_catalog.pg_advisory_xact_lock(` + commitLockKeyPrefix + `pg_catalog.pg_backend_pid()) END WHERE NOT EXISTS (%s)`
 
-// terminateWritersQuery ends the other backends with the caller's application_name, and counts those that had not yet exited.
+// terminateWritersQuery, followed by a condition, ends the other backends with the caller's application_name, and counts those that had not yet exited.
 // A backend that is signalled during its commit skips the wait for a synchronous standby, so the query signals
 // only while it holds that backend's commit lock. The writers of earlier releases take none, so
 // while there are synchronous standbys it also spares each backend that does not wait for its client.
@@ -29,7 +29,7 @@ SELECT pg_catalog.count(CASE WHEN wait_event = 'SyncRep' THEN true
 	WHEN pg_catalog.pg_try_advisory_xact_lock(` + commitLockKeyPrefix + `pid) THEN pg_catalog.pg_terminate_backend(pid) ELSE true END)
 FROM ` + activityView + `
 WHERE application_name = pg_catalog.current_setting('application_name') AND usename = session_user
-	AND datname = pg_catalog.current_database() AND pid <> pg_catalog.pg_backend_pid()`
+	AND datname = pg_catalog.current_database() AND pid <> pg_catalog.pg_backend_pid() AND `
 
 var errEarlierWriter = errors.New("the write connection of an earlier session has not yet exited in PostgreSQL")
 
@@ -38,7 +38,7 @@ func (w *writer) terminateEarlierWriters(ctx context.Context) error {
 	if w.isExclusive {
 		return nil
 	}
-	count, err := queryText(ctx, w.conn, terminateWritersQuery)
+	count, err := queryText(ctx, w.conn, terminateWritersQuery+w.label.buildCondition(w.label.epoch+1))
 	w.isExclusive = count == "0"
 	return err
 }

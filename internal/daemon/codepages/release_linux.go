@@ -8,17 +8,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// entryAddressKey is AT_ENTRY, the key of the program's entry address in the auxiliary vector.
-	entryAddressKey = 9
-	// mappingBytes is the size of the mappings into which a segment is split. A page fault can
-	// map a whole folio of the page cache, which has up to 2 MiB, but only within one mapping.
-	mappingBytes = 128 << 10
-)
+// entryAddressKey is AT_ENTRY, the key of the program's entry address in the auxiliary vector.
+const entryAddressKey = 9
 
 // Release unmaps the resident pages of the executable's read-only segments.
 // The kernel maps a page again from the page cache when the process next uses it.
-func Release() error {
+//
+// It splits them into mappings of mappingBytes. A page fault can map a whole folio
+// of the page cache, which has up to 2 MiB, but only within one mapping.
+func Release(mappingBytes uintptr) error {
 	file, err := elf.Open("/proc/self/exe")
 	if err != nil {
 		return err
@@ -35,7 +33,7 @@ func Release() error {
 			continue
 		}
 		start := loadOffset + uintptr(segment.Vaddr)
-		if err := releaseRange(start, start+uintptr(segment.Filesz)); err != nil {
+		if err := releaseRange(start, start+uintptr(segment.Filesz), mappingBytes); err != nil {
 			return err
 		}
 	}
@@ -43,7 +41,7 @@ func Release() error {
 }
 
 // releaseRange splits the aligned part of [start, end) into mappings of mappingBytes, and unmaps their pages.
-func releaseRange(start, end uintptr) error {
+func releaseRange(start, end, mappingBytes uintptr) error {
 	// The kernel merges adjacent mappings unless their access patterns differ.
 	accessPatterns := [2]uintptr{unix.MADV_NORMAL, unix.MADV_RANDOM}
 	for index := (start + mappingBytes - 1) / mappingBytes; index < end/mappingBytes; index++ {

@@ -3,4 +3,4 @@
 package codepages
 
 // Release has an effect only on Linux.
-func Release() error { return nil }
+func Release(uintptr) error { return nil }

@@ -37,6 +37,25 @@ func newChangeFile(fs vfs.FS, directory string, partition keyspace.Partition, he
 	return ChangeFile{fs: fs, directory: directory, path: getChangePath(fs, directory, partition), checksum: headerChecksum}
 }
 
+// ChangeCursor is the part of a ChangeFile that another process needs to continue it.
+type ChangeCursor struct {
+	Position int64
+	Checksum uint64
+}
+
+// GetCursor returns the position.
+func (c *ChangeFile) GetCursor() ChangeCursor {
+	return ChangeCursor{Position: c.position, Checksum: c.checksum}
+}
+
+// ResumeChangeFile returns the change file of partition at cursor. If the files have
+// been replaced since, the frames that are appended to it read as its end.
+func ResumeChangeFile(fs vfs.FS, directory string, partition keyspace.Partition, cursor ChangeCursor) ChangeFile {
+	file := newChangeFile(fs, directory, partition, cursor.Checksum)
+	file.position = cursor.Position
+	return file
+}
+
 // GetBytes returns the size of the frames before the position.
 func (c *ChangeFile) GetBytes() int64 { return c.position }
 

@@ -80,7 +80,8 @@ const (
 	FetchHit FetchStatus = iota + 1
 	// FetchMiss means that the peer cannot supply the key.
 	FetchMiss
-	// FetchBusy means that the peer may be able to supply the key shortly.
+	// FetchBusy means that the peer may be able to supply the key shortly. If Evidence.LogID
+	// is set, the peer is behind the log, and Version is that of the entry that it cannot prove.
 	FetchBusy
 	// FetchRefused carries RetryAfter and Reason. An owner adds its last known
 	// entry if the family allows marked-stale.

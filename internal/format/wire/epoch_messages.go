@@ -10,6 +10,18 @@ import (
 // no row and admits no session. It is past the age at which a row could be served as fresh.
 const MaxUnconfirmedAge = 2 * time.Second
 
+// MaxUnconfirmedReplicaAge replaces it for an origin with standbys, since each failover waits for as long.
+// A read that arrives later waits for the next confirmation.
+const MaxUnconfirmedReplicaAge = 800 * time.Millisecond
+
+// GetReadLease returns for how long after its last confirmation an origin reads.
+func GetReadLease(hasStandbys bool) time.Duration {
+	if hasStandbys {
+		return MaxUnconfirmedReplicaAge
+	}
+	return MaxUnconfirmedAge
+}
+
 // OriginEpoch counts the activations of a shard's origin. It is 0 until the log has committed one (I10).
 type OriginEpoch uint64
 
@@ -35,6 +47,8 @@ type EpochQuery struct {
 	RunID uint64
 	// SentAt is on the origin's clock.
 	SentAt int64
+	// Replica has no name if the origin has no standby.
+	Replica OriginReplica
 }
 
 // Type implements Message.
@@ -44,6 +58,12 @@ func (*EpochQuery) Type() Type { return typeEpochQuery }
 func (m *EpochQuery) Code(c *Codec) {
 	Int(c, &m.RunID)
 	Int(c, &m.SentAt)
+	if c.HasFieldsOf(Version5) {
+		m.Replica.Code(c)
+	}
+	if c.HasFieldsOf(Version6) {
+		m.Replica.codeClientCount(c)
+	}
 }
 
 // EpochReply answers the EpochQuery with the same SentAt. It covers every entry
@@ -59,6 +79,13 @@ type EpochReply struct {
 	// IsProvisional marks an additional reply that a leader sends at once, from a state that is committed but may be
 	// old. It saves a claim one round trip, and confirms no epoch.
 	IsProvisional bool
+	// AcceptsCommits is false until every replica is known to apply replicated commits.
+	AcceptsCommits bool
+	// IsVacant is set only by a leader that would accept a claim now. Successor is the replica that the holder has named, if any.
+	IsVacant  bool
+	Successor string
+	// Replicas holds the last report of each origin replica that the leader hears. Other log replicas send none.
+	Replicas []OriginReplica
 }
 
 // Type implements Message.
@@ -72,6 +99,17 @@ func (m *EpochReply) Code(c *Codec) {
 	m.Holder.Code(c)
 	Bool(c, &m.AcceptsClaims)
 	Bool(c, &m.IsProvisional)
+	if c.HasFieldsOf(Version5) {
+		Bool(c, &m.AcceptsCommits)
+		Bool(c, &m.IsVacant)
+		String(c, &m.Successor)
+		Slice(c, &m.Replicas, func(c *Codec, replica *OriginReplica) { replica.Code(c) })
+	}
+	if c.HasFieldsOf(Version6) {
+		for index := range m.Replicas {
+			m.Replicas[index].codeClientCount(c)
+		}
+	}
 }
 
 // EpochClaim is a compare-and-swap: Holder gets its epoch if the log's is still PreviousEpoch, and its

@@ -28,6 +28,8 @@ const (
 	typeEpochQuery
 	typeEpochReply
 	typeEpochClaim
+	typeCommitQuery
+	typeCommitReply
 )
 
 func newLogMessage(messageType Type) Message {
@@ -74,6 +76,10 @@ func newLogMessage(messageType Type) Message {
 		return new(EpochReply)
 	case typeEpochClaim:
 		return new(EpochClaim)
+	case typeCommitQuery:
+		return new(CommitQuery)
+	case typeCommitReply:
+		return new(CommitReply)
 	default:
 		return nil
 	}
@@ -231,8 +237,10 @@ func (m *Heartbeat) Code(c *Codec) {
 // From then on the replica sends each new Placement on this connection.
 type GatewayHeartbeat struct {
 	Member Member
-	// IsStopping removes the gateway from the list.
+	// IsStopping lets a gateway that starts later replace this one in the list.
 	IsStopping bool
+	// IsLeaving removes the gateway from the list.
+	IsLeaving bool
 }
 
 // Type implements Message.
@@ -242,6 +250,9 @@ func (*GatewayHeartbeat) Type() Type { return typeGatewayHeartbeat }
 func (m *GatewayHeartbeat) Code(c *Codec) {
 	m.Member.Code(c)
 	Bool(c, &m.IsStopping)
+	if c.HasFieldsOf(Version6) {
+		Bool(c, &m.IsLeaving)
+	}
 }
 
 // PlacementQuery asks for the current Placement and every later one, for a cache node of another shard.
@@ -279,6 +290,9 @@ type Publish struct {
 	Records []byte
 	// Epoch must be the log's, or the records are rejected (I10).
 	Epoch OriginEpoch
+	// Commit is zero unless the records are part of a replicated commit, and Supplement is then what standbys need besides.
+	Commit     CommitRange
+	Supplement []byte
 }
 
 // Type implements Message.
@@ -291,6 +305,10 @@ func (m *Publish) Code(c *Codec) {
 	Bytes(c, &m.Records)
 	if c.HasFieldsOf(Version4) {
 		Int(c, &m.Epoch)
+	}
+	if c.HasFieldsOf(Version5) {
+		m.Commit.Code(c)
+		Bytes(c, &m.Supplement)
 	}
 }
 

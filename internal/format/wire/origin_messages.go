@@ -22,6 +22,10 @@ const (
 	typePermitQuery
 	typePermitLoan
 	typeBudgetState
+	typeActivationQuery
+	typeActivation
+	typeRowsQuery
+	typeRowsReply
 )
 
 func newOriginMessage(messageType Type) Message {
@@ -48,6 +52,14 @@ func newOriginMessage(messageType Type) Message {
 		return new(PermitLoan)
 	case typeBudgetState:
 		return new(BudgetState)
+	case typeActivationQuery:
+		return new(ActivationQuery)
+	case typeActivation:
+		return new(Activation)
+	case typeRowsQuery:
+		return new(RowsQuery)
+	case typeRowsReply:
+		return new(RowsReply)
 	default:
 		return nil
 	}
@@ -66,6 +78,9 @@ const (
 	WriteInvalid
 	// WriteUnknown means that the write may have been applied, or may still be.
 	WriteUnknown
+	// WriteUnmet (Version6) means that the key did not meet the write's condition. The reply has a sequenced version that is
+	// not below the one on which that was decided, except that a key without a record may have 0.
+	WriteUnmet
 )
 
 // Write asks the origin to set or delete a key. The origin applies the writes
@@ -79,6 +94,8 @@ type Write struct {
 	Deadline int64
 	// ReturnsState asks for the reply's RewrittenValue.
 	ReturnsState bool
+	// Condition (Version6) may be nil.
+	Condition *keyspace.Condition
 }
 
 // Type implements Message.
@@ -92,6 +109,7 @@ func (m *Write) Code(c *Codec) {
 	Bool(c, &m.IsDelete)
 	Int(c, &m.Deadline)
 	Bool(c, &m.ReturnsState)
+	TrailingCondition(c, &m.Condition, m.IsDelete)
 }
 
 // NoWriteID is the ID of a WriteReply that only announces IsClosing.
@@ -149,6 +167,7 @@ const ShareQueryInterval = 100 * time.Millisecond
 // after applying each ShareState.
 //
 // The origin alone assigns shares (I6):
+//   - Only the sessions with the lowest RegionRank get shares.
 //   - Share s is the home share of the server whose ServerIndex is
 //     s % ServerCount, and is granted to that server while it is live.
 //   - The shares of a closed session go to the other sessions at once. A session
@@ -162,6 +181,9 @@ const ShareQueryInterval = 100 * time.Millisecond
 type ShareQuery struct {
 	// ServerIndex is the sender's index among ServerCount admission servers.
 	ServerIndex, ServerCount int
+	// RegionRank is 0 in the origin's region, and orders the others. With origin
+	// replicas, ServerIndex and ServerCount cover only the sender's region.
+	RegionRank int
 	// Epoch is that of the last ShareState applied on this connection, or 0. No
 	// later OriginRead uses a share that this state does not list as held.
 	// Earlier reads may still be in flight.
@@ -187,6 +209,9 @@ func (m *ShareQuery) Code(c *Codec) {
 	Int(c, &m.SuspendedShares)
 	m.Budget.Code(c)
 	Offset(c, &m.BudgetOffset)
+	if c.HasFieldsOf(Version5) {
+		Int(c, &m.RegionRank)
+	}
 }
 
 // Share describes one share to one session.
@@ -281,6 +306,8 @@ type OriginReadReply struct {
 	Reason   string
 	// IsInvalidKey marks a refusal that no retry can end.
 	IsInvalidKey bool
+	// RowCount is the number of rows that the database read for a list, and 0 for any other key.
+	RowCount uint32
 }
 
 // Type implements Message.
@@ -295,4 +322,7 @@ func (m *OriginReadReply) Code(c *Codec) {
 	m.Evidence.Code(c)
 	String(c, &m.Reason)
 	Bool(c, &m.IsInvalidKey)
+	if c.HasFieldsOf(Version6) {
+		Int(c, &m.RowCount)
+	}
 }

@@ -1,12 +1,30 @@
 package wire
 
-import "example.com/lodestar/internal/keyspace"
+import (
+	"time"
+
+	"example.com/lodestar/internal/keyspace"
+)
+
+// Incarnation orders the directory locks under which a log replica has run. The high
+// 32 bits are a generation, and the low 32 bits are those of the lock's ID. 0 is none.
+type Incarnation uint64
+
+// HasLock reports whether i belongs to the directory lock lockID.
+func (i Incarnation) HasLock(lockID uint64) bool { return i != 0 && uint32(i) == uint32(lockID) }
+
+// NewSuccessor returns a higher Incarnation of lockID. With a correct now, it also exceeds the claim of a process that ended unheard.
+func (i Incarnation) NewSuccessor(now time.Time, lockID uint64) Incarnation {
+	return max(i>>32+1, Incarnation(uint32(now.Unix())))<<32 | Incarnation(uint32(lockID))
+}
 
 // RaftMessage carries a message between the Raft nodes of two log replicas.
 type RaftMessage struct {
 	LogID keyspace.LogID
 	// Message is an encoded raftpb.Message.
 	Message []byte
+	// Incarnations is that of ReplicaStatus.
+	Incarnations []Incarnation
 }
 
 // Type implements Message.
@@ -16,6 +34,9 @@ func (*RaftMessage) Type() Type { return typeRaftMessage }
 func (m *RaftMessage) Code(c *Codec) {
 	Int(c, &m.LogID)
 	Bytes(c, &m.Message)
+	if c.HasFieldsOf(Version5) {
+		Slice(c, &m.Incarnations, Int)
+	}
 }
 
 // ReplicaStatus is sent periodically by each log replica to every other one.
@@ -58,6 +79,17 @@ type ReplicaStatus struct {
 	IsStopped bool
 	StopID    uint64
 	Witnessed WitnessedStop
+
+	// DirectoryLockID is equal only for runs that exclude each other. It is 0 before Version5.
+	DirectoryLockID uint64
+	// EndedStopID is that of a stop whose witness was an earlier run on the sender's directory, and has exited, or 0.
+	EndedStopID uint64
+	// IsAwaitingWitness means that a run with the recipient's index may hold the stop StopID.
+	IsAwaitingWitness bool
+	// Incarnations has the sender's own, and the highest that it knows of each other replica, by index. It is empty before Version5.
+	Incarnations []Incarnation
+	// UnsavedRanks has a bit for each of Incarnations that is not yet on the sender's disk.
+	UnsavedRanks uint64
 }
 
 // WitnessedStop is the stop of another replica that a witness holds, or zero.
@@ -99,6 +131,13 @@ func (m *ReplicaStatus) Code(c *Codec) {
 		Int(c, &m.Witnessed.ID)
 		Int(c, &m.Witnessed.ReplicaIndex)
 		Int(c, &m.Witnessed.NextRunID)
+	}
+	if c.HasFieldsOf(Version5) {
+		Int(c, &m.DirectoryLockID)
+		Int(c, &m.EndedStopID)
+		Bool(c, &m.IsAwaitingWitness)
+		Slice(c, &m.Incarnations, Int)
+		Int(c, &m.UnsavedRanks)
 	}
 }
 

@@ -9,8 +9,12 @@ const (
 	// OldestVersion is that of the oldest release that can share a fleet with this one.
 	OldestVersion Version = 3
 	// Version4 adds the origin's epoch, and sends BudgetState to and from log replicas, cache nodes and gateways.
-	Version4      Version = 4
-	LatestVersion         = Version4
+	Version4 Version = 4
+	// Version5 adds origin replicas.
+	Version5 Version = 5
+	// Version6 adds conditional writes, and the client counts of origin replicas.
+	Version6      Version = 6
+	LatestVersion         = Version6
 )
 
 // HasFieldsOf reports whether to code the fields that version appended to a message.

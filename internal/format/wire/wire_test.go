@@ -13,6 +13,8 @@ import (
 func fillValue(value reflect.Value, counter *int) {
 	*counter++
 	switch {
+	case value.Type() == reflect.TypeFor[*keyspace.Condition]():
+		value.Set(reflect.ValueOf(keyspace.NewEqualCondition([]byte{byte(*counter)})))
 	case value.Kind() == reflect.Struct:
 		for index := range value.NumField() {
 			fillValue(value.Field(index), counter)

@@ -143,7 +143,7 @@ func (n *Node) TakeHeld(t testing.TB, count int) []*frontend.Request {
 func (n *Node) Submit(requests ...*frontend.Request) {
 	for _, request := range requests {
 		if request.Operation != frontend.OperationRead && request.QueueStartedAt == 0 {
-			panic(fmt.Sprintf("write of %q has BacklogStartedAt = 0, expected the start of its connection's frontend.Backlog", request.Key))
+			panic(fmt.Sprintf("write of %q has QueueStartedAt = 0, expected the start of its connection's input queue", request.Key))
 		}
 	}
 	n.mutex.Lock()
@@ -174,6 +174,14 @@ func (n *Node) Execute(request *frontend.Request) frontend.Result {
 	if n.interceptor != nil {
 		if result, isIntercepted := n.interceptor(request); isIntercepted {
 			return result
+		}
+	}
+	if found, kind := n.entries[string(request.Key)].getResult(0), keyspace.KindAbsent; request.Condition != nil {
+		if found.Exists {
+			kind = keyspace.KindValue
+		}
+		if !request.Condition.IsMet(kind, found.Value, found.Version) {
+			return frontend.Result{Status: frontend.StatusOK, IsUnmet: true, Version: found.Version}
 		}
 	}
 	if request.Operation != frontend.OperationRead {

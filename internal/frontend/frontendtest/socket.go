@@ -11,7 +11,6 @@ import (
 	"os"
 	"sync"
 	"testing"
-	"time"
 
 	"example.com/lodestar/internal/network/multiplex"
 )
@@ -133,10 +132,9 @@ func connectSockets(t *testing.T) (client, server net.Conn) {
 	defer listener.Close()
 	client, err = new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
 	requireNoError(t, err)
-	requireNoError(t, client.SetDeadline(time.Now().Add(waitTimeout)))
 	server, err = listener.Accept()
 	requireNoError(t, err)
-	return client, WrapSocket(server)
+	return StallLimitedConn{client, waitTimeout}, WrapSocket(server)
 }
 
 func requireNoError(t *testing.T, err error) {

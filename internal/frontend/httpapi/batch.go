@@ -44,6 +44,8 @@ type batch struct {
 	results []frontend.Result
 	// resultIndexes has one index in results for each key of the request.
 	resultIndexes []int
+	// list is nil unless the keys are its children.
+	list *frontend.Result
 
 	account quota.Account
 	// mutex guards valueBytes while requests are in flight.
@@ -70,17 +72,23 @@ func (h *handler) serveBatch(writer http.ResponseWriter, request *http.Request) 
 		return
 	}
 	b.options.ReceivedAt, b.options.Session = clock.Now(), getSession(request)
+	h.readBatch(b, isShed)
+	setWriteTimeout(writer)
+	b.writeResponse(writer)
+}
+
+func (h *handler) readBatch(b *batch, isShed bool) {
 	if !b.options.IsStrict {
-		h.readerQueue.measureWait(b.options.ReceivedAt, func() { h.readBatchLocally(b) })
+		h.readerQueue.measureWait(b.getReadyTime(), func() { h.readBatchLocally(b) })
 	}
 	if isShed {
 		b.refuseMisses()
 	} else {
 		h.readBatchRemotely(b)
 	}
-	setWriteTimeout(writer)
-	b.writeResponse(writer)
 }
+
+func (b *batch) getReadyTime() clock.Instant { return max(b.options.ReceivedAt, b.options.ReadyAt) }
 
 func (b *batch) parseForm(form string) error {
 	parameterCount := strings.Count(form, "&") + 1
@@ -210,7 +218,7 @@ func (h *handler) readBatchRemotely(b *batch) {
 	}
 	if len(requests) > 0 {
 		pending.Add(len(requests))
-		h.turnQueue.measureWait(b.options.ReceivedAt, func() { h.node.Submit(requests...) })
+		h.turnQueue.measureWait(b.getReadyTime(), func() { h.node.Submit(requests...) })
 		pending.Wait()
 	}
 }

@@ -28,7 +28,10 @@ func (b *batch) writeResponse(writer http.ResponseWriter) {
 	defer batchOutputPool.Put(buffer)
 	var err error
 	output, isChunked := buffer[:0], false
-	output = append(output, `{"results":[`...)
+	if output = append(output, '{'); b.list != nil {
+		output = append(appendVersionFields(output, b.list), ',')
+	}
+	output = append(output, `"results":[`...)
 	makeRoom := func() {
 		if len(output) > batchOutputBytes-outputMarginBytes {
 			err = writeBody(writer, output)
@@ -41,7 +44,11 @@ func (b *batch) writeResponse(writer http.ResponseWriter) {
 		}
 		makeRoom()
 		result := &b.results[b.resultIndexes[position]]
-		if output = appendResultFields(output, result); result.Status == frontend.StatusOK && result.Exists {
+		if output = appendResultFields(output, result); b.list != nil {
+			key, _ := json.Marshal(string(b.keys[b.resultIndexes[position]])) // A string always encodes.
+			output = append(append(output, `,"key":`...), key...)
+		}
+		if result.Status == frontend.StatusOK && result.Exists {
 			output = append(output, `,"value":"`...)
 			for value := result.Value; len(value) > 0; value = value[min(len(value), valueChunkBytes):] {
 				makeRoom()
@@ -61,13 +68,17 @@ func (b *batch) writeResponse(writer http.ResponseWriter) {
 func appendResultFields(output []byte, result *frontend.Result) []byte {
 	output = strconv.AppendInt(append(output, `{"status":`...), int64(getStatusCode(result)), 10)
 	if result.Status == frontend.StatusOK {
-		output = strconv.AppendUint(append(output, `,"version":`...), uint64(result.Version), 10)
-		output = append(append(output, `,"state":"`...), getState(result)[0]...)
-		return append(append(append(output, `","source":"`...), result.Source.String()...), '"')
+		return appendVersionFields(append(output, ','), result)
 	}
 	if getStatusCode(result) == http.StatusServiceUnavailable {
 		output = strconv.AppendInt(append(output, `,"retry_after_ms":`...), getRetryMilliseconds(result), 10)
 	}
 	reason, _ := json.Marshal(result.Reason) // A string always encodes.
 	return append(append(output, `,"error":`...), reason...)
+}
+
+func appendVersionFields(output []byte, result *frontend.Result) []byte {
+	output = strconv.AppendUint(append(output, `"version":`...), uint64(result.Version), 10)
+	output = append(append(output, `,"state":"`...), getState(result)[0]...)
+	return append(append(append(output, `","source":"`...), result.Source.String()...), '"')
 }

@@ -1,4 +1,4 @@
-// Package httpapi serves /v1/keys/ and /v1/batch over a frontend.Node.
+// Package httpapi serves /v1/keys/, /v1/batch and /v1/lists/ over a frontend.Node.
 package httpapi
 
 import (
@@ -61,7 +61,7 @@ func Attach(server *http.Server, mux *http.ServeMux, listener net.Listener, opti
 func registerRoutes(mux *http.ServeMux, options Options) {
 	node, bufferLimit, authenticator := options.Node, options.BufferLimit, options.Authenticator
 	if !bufferLimit.ForConnections().Reserve(readerCount * readerBytes) {
-		panic(fmt.Sprintf("httpapi: budget of %d bytes cannot hold %d readers of %d bytes", bufferLimit.GetLimitBytes(), readerCount, readerBytes))
+		panic(fmt.Sprintf("httpapi: buffer limit of %d bytes cannot hold %d readers of %d bytes", bufferLimit.GetLimitBytes(), readerCount, readerBytes))
 	}
 	h := &handler{node: node, bufferLimit: bufferLimit, shedder: options.Shedder, readers: make(chan *localReader, readerCount), identity: []string{node.GetIdentity()}}
 	for range readerCount {
@@ -75,6 +75,7 @@ func registerRoutes(mux *http.ServeMux, options Options) {
 			writes.ServeHTTP(writer, request)
 		}
 	})
+	mux.Handle(listsPath, authenticator.Require(auth.AccessRead, refuseOverflow(h.serveList)))
 	mux.Handle(batchPath, authenticator.Require(auth.AccessRead, refuseOverflow(h.serveBatch)))
 	mux.HandleFunc(strings.TrimSuffix(keysPath, "/"), func(writer http.ResponseWriter, _ *http.Request) {
 		writeError(writer, http.StatusBadRequest, "the path has no key, expected "+keysPath+"{key}, or "+batchPath+"?key=a&key=b for several")
@@ -86,10 +87,13 @@ func registerRoutes(mux *http.ServeMux, options Options) {
 // paths that mux would redirect, and a key route behind a prefix, whose 404 would read as an absent key.
 func preserveKeyPaths(mux *http.ServeMux) http.Handler {
 	keysHandler, _ := mux.Handler(&http.Request{Method: http.MethodGet, URL: &url.URL{Path: keysPath}})
+	listsHandler, _ := mux.Handler(&http.Request{Method: http.MethodGet, URL: &url.URL{Path: listsPath}})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		switch requestPath := request.URL.Path; {
 		case strings.HasPrefix(requestPath, keysPath):
 			keysHandler.ServeHTTP(writer, request)
+		case strings.HasPrefix(requestPath, listsPath):
+			listsHandler.ServeHTTP(writer, request)
 		case !isCleanPath(requestPath) || strings.Contains(requestPath, keysPath):
 			writeError(writer, http.StatusBadRequest, fmt.Sprintf(
 				"path is %.64q, expected a route such as %s{key} at its start; check the base URL for a trailing slash or a prefix", requestPath, keysPath))
@@ -128,6 +132,8 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		writeFailure(writer, &result)
 	case operation.Operation == frontend.OperationRead:
 		writeValue(writer, request, &result)
+	case result.IsUnmet:
+		writeError(writer, http.StatusPreconditionFailed, reasonUnmet)
 	default:
 		setVersionHeader(writer.Header(), &result)
 		writer.Header()["Cache-Control"] = noStore

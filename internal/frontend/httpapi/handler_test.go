@@ -37,6 +37,8 @@ type fixture struct {
 	listener    *limitedListener
 	// fixedTime, unless 0, is the clock of the connection table.
 	fixedTime atomic.Int64
+	// shedder finds no overload, whatever the machine's speed, unless a test resets it before its first request.
+	shedder *flow.Shedder
 }
 
 func startFixture(t *testing.T) *fixture {
@@ -56,9 +58,9 @@ func startFixtureWithTLS(t *testing.T, config *tls.Config) *fixture {
 }
 
 func startFixtureOnListener(t *testing.T, authenticator *auth.Authenticator, limitBytes int64, wrapListener func(net.Listener) net.Listener) *fixture {
-	f := &fixture{t: t, node: frontendtest.NewNode(wire.Member{}), bufferLimit: frontend.NewBufferLimit(limitBytes)}
+	f := &fixture{t: t, node: frontendtest.NewNode(wire.Member{}), bufferLimit: frontend.NewBufferLimit(limitBytes), shedder: frontendtest.NewIdleShedder()}
 	server := httptest.NewUnstartedServer(nil)
-	server.Listener = Attach(server.Config, http.NewServeMux(), wrapListener(server.Listener), Options{Node: f.node, BufferLimit: f.bufferLimit, Authenticator: authenticator, Shedder: new(flow.Shedder)})
+	server.Listener = Attach(server.Config, http.NewServeMux(), wrapListener(server.Listener), Options{Node: f.node, BufferLimit: f.bufferLimit, Authenticator: authenticator, Shedder: f.shedder})
 	f.listener = server.Listener.(*limitedListener)
 	f.listener.port.Table.ReadClock = func() clock.Instant { return cmp.Or(clock.Instant(f.fixedTime.Load()), clock.Now()) }
 	idleBytes := f.bufferLimit.GetUsedBytes()
@@ -84,8 +86,8 @@ func (f *fixture) connect() *testClient {
 	if err != nil {
 		f.t.Fatal(err)
 	}
+	socket = frontendtest.StallLimitedConn{Conn: socket, Timeout: time.Minute}
 	f.t.Cleanup(func() { _ = socket.Close() })
-	_ = socket.SetDeadline(time.Now().Add(time.Minute))
 	return &testClient{t: f.t, socket: socket, reader: bufio.NewReader(socket)}
 }
 
@@ -208,14 +210,14 @@ func TestBadRequests(t *testing.T) {
 		exchange{request: "GET /v1/keys/k?strict=%zz", expectedStatus: 400, expectedBody: "malformed"},
 		exchange{request: "GET /v1/keys/k?a%0d%0ab=1", expectedStatus: 400, expectedBody: `"a\r\nb"`},
 		exchange{request: "PUT /v1/keys/k?strict=true", body: "v", expectedStatus: 400, expectedBody: "no parameters"},
-		exchange{request: "PUT /v1/keys/k", header: `If-Match: "1"`, body: "v", expectedStatus: 400, expectedBody: "If-Match"},
+		exchange{request: "PUT /v1/keys/k", header: `If-Match: 1`, body: "v", expectedStatus: 400, expectedBody: "If-Match"},
 		exchange{request: "PUT /v1/keys/k", body: oversized, expectedStatus: 413, expectedBody: "is 1048581, which exceeds the limit of 1048576"},
 		exchange{request: "PUT /v1/keys/k", header: chunked, body: encodeChunked(oversized), expectedStatus: 413, expectedBody: "is 1048581"},
 		exchange{request: "PUT /v1/keys/k", header: chunked, body: "zz\r\n", expectedStatus: 400, expectedBody: "cannot read the body"},
 	)
 	truncated := f.connect()
 	_, _ = io.WriteString(truncated.socket, "PUT /v1/keys/k HTTP/1.1\r\nHost: node\r\nContent-Length: 9\r\n\r\nhalf")
-	_ = truncated.socket.(*net.TCPConn).CloseWrite()
+	_ = truncated.socket.(frontendtest.StallLimitedConn).Conn.(*net.TCPConn).CloseWrite()
 	truncated.expect(exchange{request: "PUT", expectedStatus: 400, expectedBody: "after 4 bytes"})
 	if counts := f.node.GetCounts(); counts != (frontendtest.Counts{}) {
 		t.Errorf("counts = %+v, expected that no request reaches the node", counts)

@@ -56,7 +56,7 @@ func checkQueueStart(t *testing.T, node *frontendtest.Node, client *testClient) 
 		request = node.TakeHeld(t, 1)[0]
 	}
 	if startedAt := complete(request); startedAt == 0 || startedAt > releasedAt {
-		t.Errorf("BacklogStartedAt = %v, expected a time before %v", startedAt, releasedAt)
+		t.Errorf("QueueStartedAt = %v, expected a time before %v", startedAt, releasedAt)
 	}
 	// A request that arrives before the server has finished the previous one continues the queue.
 	for range 100 {
@@ -65,5 +65,5 @@ func checkQueueStart(t *testing.T, node *frontendtest.Node, client *testClient) 
 			return
 		}
 	}
-	t.Error("no write without a pipeline started a new backlog")
+	t.Error("no write without a pipeline started a new input queue")
 }

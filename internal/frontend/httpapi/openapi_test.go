@@ -57,10 +57,11 @@ func TestOpenAPIDescribesEveryResponse(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer response.Body.Close()
-		path := map[bool]string{true: batchPath, false: keysPath + "{key}"}[strings.HasPrefix(target, batchPath)]
+		route := map[bool]string{true: listsPath, false: keysPath}[strings.HasPrefix(target, listsPath)]
+		path := map[bool]string{true: batchPath, false: route + "{key}"}[strings.HasPrefix(target, batchPath)]
 		item := document.Paths.Value(path)
 		input := &openapi3filter.RequestValidationInput{
-			Request: request, PathParams: map[string]string{"key": strings.TrimPrefix(request.URL.Path, keysPath)},
+			Request: request, PathParams: map[string]string{"key": strings.TrimPrefix(request.URL.Path, route)},
 			Route:   &routers.Route{Spec: document, Path: path, PathItem: item, Method: method, Operation: item.GetOperation(method)},
 			Options: &openapi3filter.Options{AuthenticationFunc: openapi3filter.NoopAuthenticationFunc},
 		}
@@ -91,6 +92,7 @@ func TestOpenAPIDescribesEveryResponse(t *testing.T) {
 		if method == http.MethodPut || method == http.MethodDelete {
 			check(200, method, "/v1/keys/k", "")
 			check(403, method, "/v1/keys/k", "", "Authorization", "Bearer secret-r")
+			check(412, method, "/v1/keys/none", "", "If-Match", "*")
 			check(504, method, "/v1/keys/lost", "")
 			continue
 		}
@@ -100,6 +102,13 @@ func TestOpenAPIDescribesEveryResponse(t *testing.T) {
 		check(404, method, "/v1/keys/none", "")
 	}
 	check(413, http.MethodPut, "/v1/keys/k", strings.Repeat("v", keyspace.MaxValueBytes+1))
+
+	f.node.Put("list", `["hit","none","busy","foreign","invalid"]`)
+	for status, key := range map[int]string{200: "list?min_version=1&strict=true", 400: "hit", 414: strings.Repeat("k", 1025), 421: "foreign", 503: "busy"} {
+		check(status, http.MethodGet, listsPath+key, "")
+	}
+	check(401, http.MethodGet, listsPath+"list", "", "Authorization", "")
+	check(403, http.MethodGet, listsPath+"list", "", "Authorization", "Bearer secret-m")
 
 	checkBatch := func(expectedStatus int, form string, headerPairs ...string) {
 		t.Helper()

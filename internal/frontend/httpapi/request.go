@@ -46,7 +46,12 @@ func newMethodError(method, allowedMethods string) error {
 
 // parseRequest returns everything but the value.
 func parseRequest(request *http.Request) (*frontend.Request, error) {
-	parsed := &frontend.Request{Key: []byte(strings.TrimPrefix(request.URL.Path, keysPath))}
+	return parseRequestAt(request, keysPath)
+}
+
+// parseRequestAt is parseRequest for the key that follows route in the path.
+func parseRequestAt(request *http.Request, route string) (*frontend.Request, error) {
+	parsed := &frontend.Request{Key: []byte(strings.TrimPrefix(request.URL.Path, route))}
 	switch request.Method {
 	case http.MethodGet, http.MethodHead:
 	case http.MethodPut:
@@ -57,7 +62,7 @@ func parseRequest(request *http.Request) (*frontend.Request, error) {
 		return nil, newMethodError(request.Method, keyMethods)
 	}
 	if len(parsed.Key) == 0 {
-		return nil, newStatusError(http.StatusBadRequest, "the path has no key, expected %s{key}", keysPath)
+		return nil, newStatusError(http.StatusBadRequest, "the path has no key, expected %s{key}", route)
 	}
 	if err := keyspace.CheckKeySize(len(parsed.Key)); err != nil {
 		return nil, newStatusError(http.StatusRequestURITooLong, "%v", err)
@@ -69,13 +74,19 @@ func parseRequest(request *http.Request) (*frontend.Request, error) {
 	if err := checkHeaders(request.Header, unsupportedHeaders); err != nil {
 		return nil, err
 	}
+	if parsed.Operation != frontend.OperationRead {
+		var err error
+		if parsed.Condition, err = parseCondition(request.Header, parsed.Operation == frontend.OperationDelete); err != nil {
+			return nil, err
+		}
+	}
 	return parsed, parseQuery(request.URL.RawQuery, parsed)
 }
 
 // These headers would change the meaning of a request if they were supported.
 var (
 	unsupportedReadHeaders = []string{"If-Match"}
-	unsupportedBodyHeaders = []string{"If-Match", "If-None-Match", "If-Unmodified-Since", "Content-Range", "Content-Encoding"}
+	unsupportedBodyHeaders = []string{"If-Unmodified-Since", "Content-Range", "Content-Encoding"}
 )
 
 func checkHeaders(header http.Header, unsupportedNames []string) error {

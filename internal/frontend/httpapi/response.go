@@ -9,10 +9,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/quota"
+	"example.com/lodestar/internal/keyspace"
 )
 
 // stallTimeout bounds how long a client that does not read or send holds a value's memory.
@@ -69,10 +68,10 @@ func setVersionHeader(header http.Header, result *frontend.Result) {
 	header["Lodestar-Version"] = []string{strconv.FormatUint(uint64(result.Version), 10)}
 }
 
-// formatEntityTag includes a hash of the value, because a fleet that is created again reuses versions.
-// Only a read has a tag: the origin may store other bytes than a write sent.
+// formatEntityTag is only for a read: the origin may store other bytes than a write sent.
 func formatEntityTag(result *frontend.Result) string {
-	return fmt.Sprintf(`"%d-%016x"`, result.Version, xxh3.Hash(result.Value))
+	tag := keyspace.MakeEntityTag(result.Version, result.Value)
+	return fmt.Sprintf(entityTagFormat, tag.Version, tag.ValueHash)
 }
 
 func writeValue(writer http.ResponseWriter, request *http.Request, result *frontend.Result) {

@@ -53,6 +53,7 @@ func TestWaitBehindEarlierRequestsIsNoOverload(t *testing.T) {
 	testsize.SkipIfShort(t)
 	const writeCount = 8
 	f := startFixture(t)
+	*f.shedder = flow.Shedder{}
 	f.node.SetHolding(true)
 	client := f.connect()
 	if _, err := client.socket.Write([]byte(strings.Repeat("PUT /v1/keys/k HTTP/1.1\r\nHost: h\r\nContent-Length: 1\r\n\r\nv", writeCount))); err != nil {

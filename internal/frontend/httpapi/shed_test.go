@@ -13,6 +13,7 @@ import (
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/frontendtest"
 	"example.com/lodestar/internal/security/auth"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // slowNode has one turn at a time, of TargetQueueDelay.
@@ -29,6 +30,7 @@ func (n *slowNode) Submit(requests ...*frontend.Request) {
 }
 
 func TestQueueForTheNodesTurnIsAnOverload(t *testing.T) {
+	testsize.SkipIfShort(t)
 	server, shedder := httptest.NewUnstartedServer(nil), new(flow.Shedder)
 	server.Listener = Attach(server.Config, http.NewServeMux(), server.Listener, Options{
 		Node: &slowNode{Node: frontendtest.NewNode(wire.Member{})}, Shedder: shedder,

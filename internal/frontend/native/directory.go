@@ -33,6 +33,31 @@ func (g *Gateway) Code(c *wire.Codec) {
 	wire.Int(c, &g.Weight)
 }
 
+// NewVerdict returns the announcement with which one gateway tells another, judged, whether it keeps stalling.
+func NewVerdict(judged wire.Member, keepsStalling bool) *Gateway {
+	if keepsStalling {
+		return &Gateway{Member: judged}
+	}
+	return &Gateway{Member: judged, Weight: 1}
+}
+
+// IsAccused reports whether most of the gateways that judge this one find that it keeps stalling.
+func (s *Server) IsAccused() bool {
+	s.registry.mutex.Lock()
+	defer s.registry.mutex.Unlock()
+	now, margin := s.GetTime(), 0
+	for _, verdict := range s.registry.announcements {
+		switch {
+		case now.Sub(verdict.receivedAt) >= announcementLifetime:
+		case verdict.Weight == 0:
+			margin++
+		default:
+			margin--
+		}
+	}
+	return margin > 0
+}
+
 // Directory lists the live gateways of all regions, by name.
 type Directory []Gateway
 

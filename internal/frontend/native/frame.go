@@ -15,8 +15,10 @@ const (
 	headerBytes = 5
 	// maxEnvelopeBytes bounds a Request or Reply frame without its key, value and reason.
 	maxEnvelopeBytes = 80
+	// maxConditionBytes bounds the encoding of a write's condition.
+	maxConditionBytes = 2 + 2*binary.MaxVarintLen64*keyspace.MaxConditionTags
 	// maxRequestBytes bounds the body of a frame that a client sends.
-	maxRequestBytes = maxEnvelopeBytes + keyspace.MaxKeyBytes + keyspace.MaxValueBytes
+	maxRequestBytes = maxEnvelopeBytes + maxConditionBytes + keyspace.MaxKeyBytes + keyspace.MaxValueBytes
 )
 
 // AppendFrame appends a frame to destination. body is nil for a type without one.

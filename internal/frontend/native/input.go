@@ -243,6 +243,7 @@ func (in *input) handleFrame(frame Frame) (err error) {
 			in.server.senders.recordBatch(in.receivedAt, &in.countedPeriod, coreCount)
 		}
 		in.decoder = newReadsDecoder(frame.Body)
+		in.decoder.readsChildren = in.decoder.readsChildren && in.output.version >= Version5
 		if in.decoder.isPage {
 			in.page = newPage(in.now, in.decoder.timeout)
 		}

@@ -29,7 +29,7 @@ func TestWriteBehindUnreadRepliesHasItsQueuesStart(t *testing.T) {
 			client.readResults()
 			write := node.TakeHeld(t, 1)[0]
 			if write.QueueStartedAt != sentAt || write.ReceivedAt == sentAt {
-				t.Errorf("BacklogStartedAt = %v and ReceivedAt = %v, expected %v and a later time", write.QueueStartedAt, write.ReceivedAt, sentAt)
+				t.Errorf("QueueStartedAt = %v and ReceivedAt = %v, expected %v and a later time", write.QueueStartedAt, write.ReceivedAt, sentAt)
 			}
 			node.Complete(write)
 			client.readResults()

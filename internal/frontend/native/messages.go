@@ -25,6 +25,11 @@ const (
 	Version2 Version = iota + 2
 	// Version3 adds the frames that bound a write's time in transit.
 	Version3
+	// Version4 has the same frames. A gateway that accepts it honours floors and gives evidence, as a node does.
+	Version4
+	// Version5 adds conditional writes, and reads of a list with its children.
+	Version5
+	LatestVersion = Version5
 )
 
 // FormatUpgradeCommand returns LS.NATIVE with version, encoded in RESP. The
@@ -58,7 +63,7 @@ const (
 	TypeEvidenceRequest
 	// TypeDirectoryQuery has no body.
 	TypeDirectoryQuery
-	// TypeAnnouncement carries the sender's Gateway.
+	// TypeAnnouncement carries the sender's Gateway to a node, and the result of NewVerdict to another gateway.
 	TypeAnnouncement
 	// TypeShardMapQuery carries a ShardMapQuery. It is ignored until the node has read that map.
 	TypeShardMapQuery
@@ -174,6 +179,8 @@ type ReadOptions struct {
 	MinVersion  keyspace.Version
 	IsStrict    bool
 	AllowsStale bool
+	// ReadsChildren (Version5) has no such field. It asks for a list's bundle, and an earlier server ignores it.
+	ReadsChildren bool
 }
 
 // Request is one operation on one key.
@@ -195,6 +202,8 @@ type Request struct {
 	Deadline clock.Instant
 	// ReturnsState has the meaning of that field of frontend.Request. Only TypeBoundedWrite carries it.
 	ReturnsState bool
+	// Condition (Version5) does too.
+	Condition *keyspace.Condition
 }
 
 // ClockReading is the time on the server's clock.
@@ -211,6 +220,7 @@ func (w *BoundedWrite) Code(c *wire.Codec) {
 	w.Write.Code(c)
 	wire.Int(c, &w.Deadline)
 	wire.Bool(c, &w.ReturnsState)
+	wire.TrailingCondition(c, &w.Condition, w.Operation == frontend.OperationDelete)
 }
 
 // Write is a set or a delete.

@@ -10,7 +10,7 @@ import (
 )
 
 // A frame of TypeReads is a timeout in milliseconds (2 bytes, little-endian), a byte
-// that is 1 for a page, and then for each read:
+// of the frame's flags, and then for each read:
 //
 //	ID less the previous one, flags, [minimum version], [floor's log ID], [floor's index less the previous one], key size, key
 
@@ -20,6 +20,12 @@ const maxReadsBytes = inputBufferBytes - keyspace.MaxKeyBytes - maxEnvelopeBytes
 
 // maxTimeout is the longest timeout that a frame can carry.
 const maxTimeout = (1<<16 - 1) * time.Millisecond
+
+// The flags of a frame. A server before Version5 takes a frame with frameReadsChildren for one of plain reads.
+const (
+	frameIsPage = 1 << iota
+	frameReadsChildren
+)
 
 // The flags of a read.
 const (
@@ -38,6 +44,7 @@ type ReadsEncoder struct {
 	// IsPage lets the server hold a frame's results until it has all of them.
 	IsPage bool
 
+	readsChildren bool
 	// bodyStart is the index of the open frame's body, or 0 if none is open.
 	bodyStart  int
 	timeout    time.Duration
@@ -48,10 +55,14 @@ type ReadsEncoder struct {
 // AppendRead appends read, whose ID exceeds the previous one's. The reads of
 // one frame share the longest of their timeouts.
 func (e *ReadsEncoder) AppendRead(destination []byte, read *Request) []byte {
+	if read.ReadsChildren != e.readsChildren {
+		e.FinishFrame(destination)
+		e.readsChildren = read.ReadsChildren
+	}
 	if e.bodyStart == 0 {
 		destination = append(destination, 0, 0, 0, 0, byte(TypeReads))
 		e.bodyStart = len(destination)
-		destination = append(destination, 0, 0, encodeBool(e.IsPage))
+		destination = append(destination, 0, 0, encodeBool(e.IsPage)*frameIsPage|encodeBool(e.readsChildren)*frameReadsChildren)
 	}
 	e.timeout = max(e.timeout, read.Timeout)
 	destination = binary.AppendUvarint(destination, read.ID-e.previousID)
@@ -92,10 +103,10 @@ func (e *ReadsEncoder) FinishFrame(destination []byte) {
 // readsDecoder decodes a frame of TypeReads.
 type readsDecoder struct {
 	cursor
-	isPage     bool
-	timeout    time.Duration
-	previousID uint64
-	floor      keyspace.Offset
+	isPage, readsChildren bool
+	timeout               time.Duration
+	previousID            uint64
+	floor                 keyspace.Offset
 }
 
 func newReadsDecoder(body []byte) readsDecoder {
@@ -103,7 +114,8 @@ func newReadsDecoder(body []byte) readsDecoder {
 	low := d.takeByte()
 	high := d.takeByte()
 	d.timeout = (time.Duration(high)<<8 | time.Duration(low)) * time.Millisecond
-	d.isPage = d.takeByte() == 1
+	flags := d.takeByte()
+	d.isPage, d.readsChildren = flags&frameIsPage != 0, flags&frameReadsChildren != 0
 	return d
 }
 
@@ -127,7 +139,7 @@ func (d *readsDecoder) decodeRead(read *Request) bool {
 		d.floor.Index += keyspace.Index(d.takeVarint())
 		read.Floor = d.floor
 	}
-	read.Key = d.takeBytes()
+	read.Key, read.ReadsChildren = d.takeBytes(), d.readsChildren
 	return !d.isTruncated
 }
 

@@ -36,7 +36,9 @@ func (in *input) handleRequest() {
 		in.output.addReply(request.ID, &readOnlyResult, in.now)
 	case in.shedding == shedAll || in.shedding == shedFailover && request.IsFailover:
 		in.output.addReply(request.ID, &shedRefusal, in.now)
-	case request.Operation != frontend.OperationRead || request.IsStrict:
+	case request.ReadsChildren && request.IsResidentOnly:
+		in.output.addReply(request.ID, &frontend.Result{Status: frontend.StatusRefused, Code: frontend.RefusalNotResident}, in.now)
+	case request.Operation != frontend.OperationRead || request.IsStrict || request.ReadsChildren:
 		in.addSubmission(request)
 	default:
 		in.readCount++
@@ -85,8 +87,7 @@ func (in *input) readLocal(lookup *lookup) []frontend.Result {
 }
 
 func isAcceptable(hit *frontend.Result, read *Request) bool {
-	meetsFloor := read.Floor == keyspace.Offset{} || hit.Evidence.LogID == read.Floor.LogID && hit.Evidence.AsOf >= read.Floor.Index
-	return meetsFloor && hit.Version >= read.MinVersion
+	return hit.Evidence.MeetsFloor(read.Floor) && hit.Version >= read.MinVersion
 }
 
 // submission is a request that the node holds.
@@ -95,6 +96,8 @@ type submission struct {
 	output *output
 	id     uint64
 	page   *page
+	// listServer is nil unless the request has ReadsChildren.
+	listServer *Server
 	// memory has reservedBytes for the request.
 	memory        *quota.Account
 	reservedBytes int
@@ -109,8 +112,16 @@ type submission struct {
 var submissionPool sync.Pool
 
 func (s *submission) complete(result frontend.Result) {
-	if s.output.addCompletion(s, &result) && s.Operation == frontend.OperationRead {
-		s.output, s.page, s.memory, s.Session, s.missingBytes = nil, nil, nil, nil, 0
+	if s.listServer != nil && result.Status == frontend.StatusOK && result.Exists {
+		go s.completeList(result)
+	} else {
+		s.deliverResult(&result)
+	}
+}
+
+func (s *submission) deliverResult(result *frontend.Result) {
+	if s.output.addCompletion(s, result) && s.Operation == frontend.OperationRead {
+		s.output, s.page, s.memory, s.Session, s.missingBytes, s.listServer = nil, nil, nil, nil, 0, nil
 		submissionPool.Put(s)
 	}
 }
@@ -122,6 +133,9 @@ func (in *input) addSubmission(request *Request) {
 		memory = &in.writeMemory
 	}
 	reservedBytes := requestBytes + keySize + len(request.Value)
+	if request.Condition != nil {
+		reservedBytes += maxConditionBytes
+	}
 	if !memory.ReserveRequest(reservedBytes) {
 		in.output.addReply(request.ID, &quota.Refusal, in.now)
 		return
@@ -137,6 +151,10 @@ func (in *input) addSubmission(request *Request) {
 		Operation: request.Operation, Key: data[:keySize:keySize], Value: data[keySize:], ReceivedAt: in.receivedAt,
 		IsFailover: request.IsFailover, IsLowPriority: request.IsLowPriority, Floor: request.Floor, QueueStartedAt: in.pendingQueue.GetStart(),
 		MinVersion: request.MinVersion, IsStrict: request.IsStrict, AllowsStale: request.AllowsStale, ReturnsState: request.ReturnsState, Done: s.Done,
+		Condition: request.Condition,
+	}
+	if request.ReadsChildren {
+		s.listServer = in.server
 	}
 	if request.Timeout > 0 {
 		s.Deadline = in.receivedAt.Add(min(request.Timeout, maxTimeout))

@@ -35,6 +35,8 @@ const (
 	resultHasReason = resultHasEvidence
 	// resultHasWrittenKind replaces the source, which a write does not have.
 	resultHasWrittenKind = 3 << resultSourceShift
+	// writtenKindIsUnmet is a flag in the written kind. Only a conditional write can have it.
+	writtenKindIsUnmet = 1 << 7
 )
 
 // resultsEncoder appends replies to frames of TypeResults. The zero value is ready.
@@ -68,9 +70,9 @@ func (e *resultsEncoder) appendAnswer(destination []byte, result *frontend.Resul
 	flagsIndex := len(destination)
 	destination = append(destination, byte(result.Source)<<resultSourceShift|encodeBool(result.Exists)*resultExists|encodeBool(result.IsStale)*resultIsStale)
 	destination = binary.AppendUvarint(destination, uint64(result.Version))
-	if result.WrittenKind != 0 {
+	if result.WrittenKind != 0 || result.IsUnmet {
 		destination[flagsIndex] |= resultHasWrittenKind
-		destination = append(destination, byte(result.WrittenKind))
+		destination = append(destination, byte(result.WrittenKind)|encodeBool(result.IsUnmet)*writtenKindIsUnmet)
 	}
 	if evidence := &result.Evidence; hasEvidence && *evidence != e.evidence {
 		destination[flagsIndex] |= resultHasEvidence
@@ -167,7 +169,8 @@ func (d *ResultsDecoder) decodeAnswer(result *frontend.Result, flags byte) {
 	result.Exists, result.IsStale = flags&resultExists != 0, flags&resultIsStale != 0
 	result.Version = keyspace.Version(d.takeUvarint())
 	if flags&resultHasWrittenKind == resultHasWrittenKind {
-		result.Source, result.WrittenKind = 0, keyspace.Kind(d.takeByte())
+		kind := d.takeByte()
+		result.Source, result.WrittenKind, result.IsUnmet = 0, keyspace.Kind(kind&^writtenKindIsUnmet), kind&writtenKindIsUnmet != 0
 	}
 	if flags&resultHasLogID != 0 {
 		d.evidence.LogID = keyspace.LogID(d.takeUvarint())

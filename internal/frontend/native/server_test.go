@@ -60,7 +60,7 @@ func connectClient(t testing.TB, server *Server) *testClient {
 	defer listener.Close()
 	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
 	requireNoError(t, err)
-	requireNoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
+	conn = frontendtest.StallLimitedConn{Conn: conn, Timeout: testTimeout}
 	serverConn, err := listener.Accept()
 	requireNoError(t, err)
 	ctx, shutDown := context.WithCancel(context.Background())

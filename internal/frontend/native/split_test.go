@@ -12,6 +12,7 @@ import (
 	"example.com/lodestar/internal/frontend/frontendtest"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/multiplex"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // drainingStream reports unsent bytes in 2 to 4 calls after each Write, as a blocking socket
@@ -102,6 +103,7 @@ func checkResults(t *testing.T, output io.Reader, expected []frontend.Result) {
 }
 
 func TestRepliesDoNotDependOnInputSplits(t *testing.T) {
+	testsize.SkipIfShort(t)
 	newSplitTest(t, func(stream multiplex.Stream) multiplex.Stream { return stream }).Run(t, 8)
 }
 

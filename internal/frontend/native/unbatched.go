@@ -6,6 +6,9 @@ import "example.com/lodestar/internal/frontend"
 
 // AppendRequest appends a frame that holds only request.
 func AppendRequest(destination []byte, request *Request) []byte {
+	if request.Condition != nil {
+		return AppendFrame(destination, TypeBoundedWrite, &BoundedWrite{Write{*request}})
+	}
 	if request.Operation != frontend.OperationRead {
 		return AppendFrame(destination, TypeWrite, &Write{*request})
 	}

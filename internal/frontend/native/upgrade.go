@@ -15,6 +15,8 @@ const (
 	clientBufferBytes = 32 << 10
 	// maxErrorLineBytes bounds the part of a RESP error that a Handshake reports.
 	maxErrorLineBytes = 256
+	// versionErrorPrefix starts each release's reply to a version that it lacks.
+	versionErrorPrefix = "-ERR native protocol version "
 )
 
 // Credentials are the arguments of AUTH. Without a Password, no AUTH is sent.
@@ -38,7 +40,9 @@ const (
 type Handshake struct {
 	// Version is the offer, and the connection's version once IsDone.
 	Version Version
-	phase   handshakePhase
+	// MinVersion, unless 0, is offered to a server that rejects a later Version.
+	MinVersion Version
+	phase      handshakePhase
 }
 
 // StartHandshake returns a handshake that offers version, and the bytes to send.
@@ -56,8 +60,8 @@ func StartHandshake(credentials Credentials, version Version) (Handshake, []byte
 // IsDone reports whether frames follow.
 func (h *Handshake) IsDone() bool { return h.phase == handshakeDone }
 
-// HandleInput consumes the first line of input, if it is complete. It returns the line's size.
-func (h *Handshake) HandleInput(input []byte) (size int, err error) {
+// HandleInput consumes the first line of input, if it is complete. It returns the line's size, and any command to send.
+func (h *Handshake) HandleInput(input []byte) (size int, command string, err error) {
 	size = bytes.IndexByte(input, '\n') + 1
 	if size == 0 && len(input) >= maxErrorLineBytes || size > maxErrorLineBytes {
 		size = maxErrorLineBytes
@@ -71,10 +75,12 @@ func (h *Handshake) HandleInput(input []byte) (size int, err error) {
 		err = &RejectionError{Line: strings.TrimSpace(line[1:])}
 	case h.phase == awaitingAuthentication:
 		err = fmt.Errorf("reply to AUTH is %q, expected +OK", line)
+	case h.MinVersion != 0 && h.Version > h.MinVersion && strings.HasPrefix(line, versionErrorPrefix):
+		h.Version, command = h.MinVersion, FormatUpgradeCommand(h.MinVersion)
 	default:
 		err = fmt.Errorf("reply to LS.NATIVE %d is %q, expected +OK", h.Version, line)
 	}
-	return size, err
+	return size, command, err
 }
 
 // Upgrade authenticates a new RESP connection, switches it to Version2, and returns
@@ -98,7 +104,7 @@ func runHandshake(conn net.Conn, frames *FrameReader, credentials Credentials) e
 	_, err := conn.Write(commands)
 	for err == nil && !handshake.IsDone() {
 		var size int
-		size, err = handshake.HandleInput(frames.unread)
+		size, _, err = handshake.HandleInput(frames.unread)
 		frames.unread = frames.unread[size:]
 		if size == 0 {
 			err = frames.Fill()

@@ -187,6 +187,14 @@ func (s *Slot) MarkAuthenticated() {
 // MarkIdle restarts the connection's idle time.
 func (s *Slot) MarkIdle(now clock.Instant) { s.idleSince.Store(int64(now)) }
 
+// GetIdleTime returns the time since the last MarkIdle, or 0 for a busy connection.
+func (s *Slot) GetIdleTime(now clock.Instant) time.Duration {
+	if idleSince := clock.Instant(s.idleSince.Load()); idleSince != 0 {
+		return max(now.Sub(idleSince), 0)
+	}
+	return 0
+}
+
 // MarkBusy keeps an authenticated connection from eviction until MarkIdle.
 func (s *Slot) MarkBusy() { s.idleSince.Store(0) }
 

@@ -24,7 +24,8 @@ type connectionSlot struct {
 	*quota.Slot
 	isEvicted atomic.Bool
 	// connection is nil until the first turn.
-	connection atomic.Pointer[connection]
+	connection  atomic.Pointer[connection]
+	description atomic.Pointer[clientDescription]
 }
 
 func (s *connectionSlot) handleEviction() {

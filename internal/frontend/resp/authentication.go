@@ -156,6 +156,7 @@ func (c *connection) checkCredential(user, secret []byte) (grant *auth.Grant, er
 
 func (c *connection) setGrant(grant *auth.Grant) {
 	c.authentication.grant = grant
+	c.publishDescription()
 	c.slot.MarkAuthenticated()
 	c.stopAuthenticationTimer()
 }

@@ -73,6 +73,7 @@ func (c *connection) release() {
 	c.phase = phaseEnded
 	c.stopAuthenticationTimer()
 	c.memory.releaseAll()
+	c.server.clients.removeClient(c.id)
 	c.server.removeConnection()
 }
 

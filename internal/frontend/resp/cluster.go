@@ -146,9 +146,9 @@ func (c *connection) handleCluster(arguments [][]byte) []byte {
 	case isKeyword(subcommand, "SHARDS"):
 		return getTopology().encodeShards(c.protocol)
 	case isKeyword(subcommand, "NODES"):
-		return c.protocol.appendText(nil, getTopology().formatNodes())
+		return c.protocol.encodeText(getTopology().formatNodes())
 	case isKeyword(subcommand, "INFO"):
-		return c.protocol.appendText(nil, getTopology().formatInfo())
+		return c.protocol.encodeText(getTopology().formatInfo())
 	}
 	return explainSubcommand("CLUSTER", subcommand, "SLOTS, SHARDS, NODES, INFO, MYID or KEYSLOT key")
 }

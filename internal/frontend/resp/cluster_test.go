@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
@@ -138,7 +139,7 @@ func TestShedConnectionEndsAfterItsReplies(t *testing.T) {
 	idleClient := f.connect()
 	client.send("GET a")
 	requests := f.takeExpected("read a")
-	f.server.ShedConnections(1)
+	f.server.ShedConnections(1, 0)
 	f.node.Complete(requests...)
 	client.expect("nil")
 	client.send("SET a v")
@@ -148,4 +149,14 @@ func TestShedConnectionEndsAfterItsReplies(t *testing.T) {
 	idleClient.expect("nil")
 	idleClient.send("PING")
 	idleClient.expect("+PONG")
+}
+
+func TestNewConnectionIsNotShed(t *testing.T) {
+	f, client := startHoldingFixture(t)
+	f.server.ShedConnections(1, time.Hour)
+	for range 2 {
+		client.send("GET a")
+		f.node.Complete(f.takeExpected("read a")...)
+		client.expect("nil")
+	}
 }

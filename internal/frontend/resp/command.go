@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
@@ -22,6 +23,10 @@ type command struct {
 	operation  frontend.Operation
 	isMultiKey bool
 	isStrict   bool
+	// isList is true if the key names further keys to read.
+	isList bool
+	// parseCondition, unless nil, takes all arguments of a write.
+	parseCondition func(arguments [][]byte) (*keyspace.Condition, error)
 
 	// handle returns the reply of any other command. A reply that is longer than
 	// inlineBufferBytes may be discarded and computed again.
@@ -45,12 +50,19 @@ func init() {
 		"exists":        {minArguments: 1, maxArguments: unlimited, format: formatCount, isMultiKey: true},
 		"strlen":        {minArguments: 1, maxArguments: 1, format: formatLength},
 		"pttl":          {minArguments: 1, maxArguments: 1, format: formatTTL},
+		"ttl":           {minArguments: 1, maxArguments: 1, format: formatTTL},
+		"type":          {minArguments: 1, maxArguments: 1, format: formatType},
 		"ls.get":        {minArguments: 1, maxArguments: unlimited, format: formatVersioned},
 		"ls.mget":       {minArguments: 1, maxArguments: unlimited, format: formatVersioned, isMultiKey: true},
 		"ls.mgetstrict": {minArguments: 1, maxArguments: unlimited, format: formatVersioned, isMultiKey: true, isStrict: true},
-		"set":           {minArguments: 2, maxArguments: unlimited, format: formatOK, operation: frontend.OperationSet},
+		"ls.list":       {minArguments: 1, maxArguments: unlimited, format: formatVersioned, isList: true},
+		"set":           {minArguments: 2, maxArguments: unlimited, format: formatOK, operation: frontend.OperationSet, parseCondition: parseSetCondition},
+		"setnx":         {minArguments: 2, maxArguments: 2, format: formatApplied, operation: frontend.OperationSet, parseCondition: parseSetNXCondition},
 		"del":           {minArguments: 1, maxArguments: unlimited, format: formatCount, operation: frontend.OperationDelete, isMultiKey: true},
-		"ls.set":        {minArguments: 2, maxArguments: unlimited, format: formatVersion, operation: frontend.OperationSet},
+		"unlink":        {minArguments: 1, maxArguments: unlimited, format: formatCount, operation: frontend.OperationDelete, isMultiKey: true},
+		"delifeq":       {minArguments: 2, maxArguments: 2, format: formatCount, operation: frontend.OperationDelete, parseCondition: parseDelIfEqCondition},
+		"delex":         {minArguments: 1, maxArguments: 3, format: formatCount, operation: frontend.OperationDelete, parseCondition: parseDelExCondition},
+		"ls.set":        {minArguments: 2, maxArguments: unlimited, format: formatVersion, operation: frontend.OperationSet, parseCondition: parseSetCondition},
 		"ls.del":        {minArguments: 1, maxArguments: 1, format: formatVersion, operation: frontend.OperationDelete},
 
 		"multi":     {handle: (*connection).handleMulti},
@@ -66,6 +78,9 @@ func init() {
 		"readwrite": {handle: (*connection).handleReadMode},
 		"client":    {minArguments: 1, maxArguments: unlimited, handle: (*connection).handleClient},
 		"info":      {maxArguments: unlimited, handle: (*connection).handleInfo},
+		"dbsize":    {handle: (*connection).handleDBSize},
+		"slowlog":   {minArguments: 1, maxArguments: 2, handle: (*connection).handleSlowLog},
+		"config":    {minArguments: 1, maxArguments: unlimited, handle: (*connection).handleConfig},
 		"command":   {maxArguments: unlimited, handle: (*connection).handleCommand},
 		"cluster":   {minArguments: 1, maxArguments: unlimited, handle: (*connection).handleCluster},
 		"ls.native": {minArguments: 1, maxArguments: 1, handle: (*connection).handleNative},
@@ -153,10 +168,11 @@ func newArityError(name string) error {
 	return fmt.Errorf("wrong number of arguments for '%s' command", name)
 }
 
-// readOptions are the options of LS.GET.
+// readOptions are the options of LS.GET, and the condition of a write.
 type readOptions struct {
 	minVersion keyspace.Version
 	isStrict   bool
+	condition  *keyspace.Condition
 }
 
 // parseOptions parses what follows the key and value of a data command.
@@ -166,12 +182,13 @@ func (d *command) parseOptions(arguments [][]byte) (readOptions, error) {
 		return readOptions{isStrict: true}, nil
 	case d.hasErrorPerKey():
 		return readOptions{}, rejectTrailingOption(arguments)
+	case d.parseCondition != nil:
+		condition, err := d.parseCondition(arguments)
+		return readOptions{condition: condition}, err
 	case d.format == 0 || d.isMultiKey || len(arguments) == d.minArguments:
 		return readOptions{}, nil
-	case d.isRead():
-		return parseReadOptions(arguments[1:])
 	}
-	return readOptions{}, explainSetOption(arguments[2])
+	return parseReadOptions(d.name, arguments[1:])
 }
 
 // rejectTrailingOption keeps LS.MGET from reading an option of LS.GET as a key.
@@ -183,7 +200,7 @@ func rejectTrailingOption(arguments [][]byte) error {
 	return nil
 }
 
-func parseReadOptions(arguments [][]byte) (options readOptions, err error) {
+func parseReadOptions(name string, arguments [][]byte) (options readOptions, err error) {
 	hasMinVersion := false
 	for ; len(arguments) > 0; arguments = arguments[1:] {
 		switch {
@@ -197,7 +214,7 @@ func parseReadOptions(arguments [][]byte) (options readOptions, err error) {
 			}
 			options.minVersion, hasMinVersion = keyspace.Version(version), true
 		default:
-			return options, fmt.Errorf("syntax error at %s, expected LS.GET key [MINVERSION n] [STRICT]", quoteText(arguments[0]))
+			return options, fmt.Errorf("syntax error at %s, expected %s key [MINVERSION n] [STRICT]", quoteText(arguments[0]), strings.ToUpper(name))
 		}
 	}
 	return options, nil

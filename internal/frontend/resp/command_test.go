@@ -39,8 +39,16 @@ var commandScripts = map[string][]string{
 		"LS.MGET hit MINVERSION 2", "-ERR ...LS.GET key MINVERSION n...", "LS.MGET STRICT hit", "[[nil :0 fresh origin] [h :1 fresh local]]",
 	},
 	"advice on updates": {
-		"DECR stock", "-ERR unknown command 'DECR': ...GET and then SET loses concurrent updates...one conditional UPDATE...",
-		"GETDEL coupon", "-ERR unknown command 'GETDEL': ...one conditional UPDATE...", "SET k v NX", "-ERR ...one conditional UPDATE...",
+		"DECR stock", "-ERR unknown command 'DECR': ...GET and then a plain SET loses concurrent updates...IFEQ...",
+		"GETDEL coupon", "-ERR unknown command 'GETDEL': ...IFEQ...", "SET k v GET", "-ERR ...IFEQ...",
+	},
+	"conditional writes": {
+		"SET k a XX", "nil", "SET k a IFEQ ", "nil", "GET k", "nil", "SET k a nx", "+OK", "GET k", "a", "SET k b NX", "nil", "GET k", "a",
+		"SET k b IFEQ A", "nil", "GET k", "a", "LS.SET k b IFEQ a", ":2", "LS.SET k c IFEQ a", "nil", "SET k NX XX", "+OK", "GET k", "NX",
+		"DELIFEQ k b", ":0", "GET k", "NX", "DELIFEQ k NX", ":1", "GET k", "nil", "DELIFEQ k", "-ERR wrong number ...",
+		"SETNX k a", ":1", "SETNX k b", ":0", "DELEX k IFEQ b", ":0", "DELEX k IFNE b", "-ERR syntax error at 'IFNE'...", "DELEX k a", "-ERR syntax error at 'a'...",
+		"GET k", "a", "DELEX k ifeq a", ":1", "SETNX k b", ":1", "DELEX k", ":1",
+		"SET k v NX XX", "-ERR syntax error at 'XX'...", "SET k v IFEQ", "-ERR syntax error at 'IFEQ'...", "SET k v NX EX 1", "-ERR SET option 'EX' ...", "GET k", "nil",
 	},
 	"failures": {
 		"GET busy", "-RETRYAFTER 40 over budget", "MGET hit busy miss", "-RETRYAFTER 40 over budget", "EXISTS hit busy", "-RETRYAFTER ...",
@@ -48,7 +56,7 @@ var commandScripts = map[string][]string{
 		"DEL busy hit", "-UNKNOWN only 1 of 2 deletes were applied: over budget", "DEL busy lost", "-UNKNOWN ...",
 	},
 	"unsupported": {
-		"SET k v EX 10", "-ERR SET option 'EX' is not supported: keys do not expire...", "SET k v nx", "-ERR SET option 'nx' ...",
+		"SET k v EX 10", "-ERR SET option 'EX' is not supported: keys do not expire...", "SET k v ifne w", "-ERR SET option 'ifne' ...",
 		"LS.SET k v EX 1", "-ERR SET option 'EX' ...", "GET k", "nil", "GET", "-ERR wrong number of arguments for 'get' command",
 		"FLUSHALL", "-ERR unknown command 'FLUSHALL'...", "A\r\n+OK", `-ERR unknown command 'A\x0d\x0a+OK'...`, "", "-ERR unknown command ''...",
 		"setex k 10 v", "-ERR unknown command 'setex': keys do not expire...", "MSET k v", "-ERR unknown command 'MSET': ...one SET per key...",
@@ -192,8 +200,8 @@ func TestNativeHandOver(t *testing.T) {
 		options.AdoptNative = adoptWithEcho
 	})
 	client := f.connect()
-	client.send("LS.NATIVE 4")
-	client.expect("-ERR native protocol version is '4', expected 2 or 3")
+	client.send("LS.NATIVE 6")
+	client.expect("-ERR native protocol version is '6', expected 2 to 5")
 	client.send("LS.NATIVE 2", "PING")
 	client.expect("-ERR LS.NATIVE must be the last input...", "+PONG")
 	client.send("GET none", "LS.NATIVE 2")

@@ -3,6 +3,7 @@ package resp
 import (
 	"time"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/network/multiplex"
 )
 
@@ -48,6 +49,7 @@ type connection struct {
 	authentication authenticationState
 
 	id            int64
+	openedAt      clock.Instant
 	name          string
 	protocol      protocolVersion
 	nativeVersion int
@@ -59,13 +61,15 @@ type connection struct {
 }
 
 func newConnection(l *loop, stream multiplex.Stream, slot *connectionSlot) *connection {
-	c := &connection{server: l.server, loop: l, stream: stream, slot: slot, id: l.server.lastConnectionID.Add(1), protocol: resp2}
+	c := &connection{server: l.server, loop: l, stream: stream, slot: slot, id: l.server.lastConnectionID.Add(1), openedAt: clock.Now(), protocol: resp2}
 	c.memory.initialize(c.server.options.BufferLimit)
 	c.input.stream, c.input.memory, c.input.buffer = stream, &c.memory, c.input.inlineBuffer[:0]
 	c.output.stream, c.output.account = stream, &c.memory.reads
-	c.pipeline.loop, c.pipeline.memory = l, &c.memory
+	c.pipeline.loop, c.pipeline.slot, c.pipeline.memory = l, slot, &c.memory
 	c.pipeline.mailbox.stream, c.pipeline.mailbox.account = stream, &c.memory.reads
 	c.startAuthentication()
+	c.publishDescription()
+	c.server.clients.addClient(c.id, slot)
 	slot.connection.Store(c)
 	return c
 }
@@ -120,6 +124,9 @@ func (c *connection) canExecute() bool {
 
 // finishTurn sends what is ready, returns the loop's buffers, and arranges the next turn.
 func (c *connection) finishTurn(status executionStatus) {
+	if c.pipeline.lists != nil {
+		c.pipeline.releaseListsBefore(c.input.getExecutedBytes())
+	}
 	if c.phase != phaseBroken {
 		status = max(status, c.pipeline.advance(&c.output))
 	}
@@ -138,7 +145,7 @@ func (c *connection) finishTurn(status executionStatus) {
 	case c.output.isTruncated && c.phase <= phaseNative:
 		c.phase = phaseClosing
 	case c.phase != phaseOpen || status != statusNeedsInput:
-	case c.input.isExhausted(), hasSent && c.isBetweenCommands() && c.server.TakeShedRequest():
+	case c.input.isExhausted(), hasSent && c.isBetweenCommands() && c.server.takeShedRequest(c.openedAt):
 		c.phase = phaseClosing
 	}
 	c.checkStall()

@@ -79,12 +79,12 @@ func (p protocolVersion) appendNull(output []byte) []byte {
 	return append(output, "$-1\r\n"...)
 }
 
-// appendText appends free-form text, which command-line clients print unescaped.
-func (p protocolVersion) appendText(output, text []byte) []byte {
+// encodeText returns free-form text, which command-line clients print unescaped.
+func (p protocolVersion) encodeText(text []byte) []byte {
 	if p == resp2 {
-		return appendBulk(output, text)
+		return appendBulk(nil, text)
 	}
-	output = append(appendHeader(output, '=', len("txt:")+len(text)), "txt:"...)
+	output := append(appendHeader(nil, '=', len("txt:")+len(text)), "txt:"...)
 	return append(append(output, text...), '\r', '\n')
 }
 
@@ -142,9 +142,12 @@ const (
 	formatVersioned
 	formatLength
 	formatTTL
+	formatType
 	// formatCount is one integer for all keys: how many exist.
 	formatCount
 	formatOK
+	// formatApplied is 0 for an unmet condition, and otherwise 1.
+	formatApplied
 	formatVersion
 )
 
@@ -184,9 +187,22 @@ func (p protocolVersion) appendResultStart(output []byte, format resultFormat, r
 			return appendInteger(output, -1)
 		}
 		return appendInteger(output, -2)
-	case formatOK:
-		return append(output, okReply...)
-	case formatVersion:
+	case formatType:
+		if result.Exists {
+			return append(output, "+string\r\n"...)
+		}
+		return append(output, "+none\r\n"...)
+	case formatApplied:
+		if result.IsUnmet {
+			return appendInteger(output, 0)
+		}
+		return appendInteger(output, 1)
+	case formatOK, formatVersion:
+		if result.IsUnmet {
+			return p.appendNull(output)
+		} else if format == formatOK {
+			return append(output, okReply...)
+		}
 		return appendVersion(output, result)
 	default:
 		return output

@@ -111,7 +111,7 @@ func (c *connection) collectReads(w *workspace) (next parsedCommand) {
 		if isValid {
 			next.options, next.err = next.definition.parseOptions(next.arguments)
 		}
-		if isRead := isValid && next.err == nil && next.definition.isRead(); !isRead || !c.canBatch() || next.options.isStrict {
+		if isRead := isValid && next.err == nil && next.definition.isRead(); !isRead || !c.canBatch() || next.options.isStrict || next.definition.isList {
 			break
 		}
 		keyCount := len(next.definition.getKeys(next.arguments))
@@ -153,6 +153,8 @@ func (c *connection) executeCommand(w *workspace, definition *command, arguments
 		return statusNeedsPlacement
 	case c.transaction != nil && !isTransactionControl(definition):
 		return c.queueInTransaction(definition, arguments, options, size)
+	case definition.isList:
+		return c.executeList(w, arguments, options, size)
 	case definition.format != 0:
 		return c.executeRemotely(definition, arguments, options, size)
 	case definition.name == "ls.native" && (len(c.input.getUnexecuted()) > size || len(c.input.pendingQueue) > 0):

@@ -77,6 +77,14 @@ func startListeningFixture(t testing.TB, bufferLimitBytes int64, wrap func(net.L
 	return f
 }
 
+// disableShedding is for tests with more than two busy connections, which are a queue on a slow machine.
+func disableShedding(options *Options) { options.Shedder = frontendtest.NewIdleShedder() }
+
+// abortAtShutdown ends the wait for the node at once, and leaves a slow machine the time to send the refusals.
+func abortAtShutdown(options *Options) {
+	options.DrainTimeout, options.disconnectDelay = time.Millisecond, testTimeout
+}
+
 func (f *fixture) getClientBytes() int64 { return f.bufferLimit.GetUsedBytes() - f.idleBytes }
 
 func waitUntil(t testing.TB, description string, condition func() bool) {
@@ -91,8 +99,9 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 type testClient struct {
 	t      testing.TB
 	socket *net.TCPConn
+	// conn is socket with a timeout for each read and write.
+	conn   net.Conn
 	reader *bufio.Reader
-	writer io.Writer
 }
 
 func (f *fixture) connect() *testClient {
@@ -102,8 +111,8 @@ func (f *fixture) connect() *testClient {
 		f.t.Fatal(err)
 	}
 	f.t.Cleanup(func() { _ = socket.Close() })
-	_ = socket.SetDeadline(time.Now().Add(testTimeout))
-	return &testClient{t: f.t, socket: socket.(*net.TCPConn), writer: socket, reader: bufio.NewReaderSize(socket, 256)}
+	conn := frontendtest.StallLimitedConn{Conn: socket, Timeout: testTimeout}
+	return &testClient{t: f.t, socket: socket.(*net.TCPConn), conn: conn, reader: bufio.NewReaderSize(conn, 256)}
 }
 
 func encodeCommand(words ...string) string {
@@ -112,7 +121,7 @@ func encodeCommand(words ...string) string {
 
 func (c *testClient) sendRaw(data string) {
 	c.t.Helper()
-	if _, err := io.WriteString(c.writer, data); err != nil {
+	if _, err := io.WriteString(c.conn, data); err != nil {
 		c.t.Fatalf("write: %v", err)
 	}
 }

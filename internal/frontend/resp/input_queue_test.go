@@ -21,6 +21,6 @@ func TestQueueStartAdvancesInAPipelineThatNeverRunsEmpty(t *testing.T) {
 	// The middle write could have been in the sender's buffer from the start.
 	first, middle, last := writes[0].QueueStartedAt, writes[writeCount/2].QueueStartedAt, writes[writeCount-1].QueueStartedAt
 	if middle != first || last <= first {
-		t.Errorf("BacklogStartedAt = %v, %v and %v for the first, middle and last write, expected only the last to be later", first, middle, last)
+		t.Errorf("QueueStartedAt = %v, %v and %v for the first, middle and last write, expected only the last to be later", first, middle, last)
 	}
 }

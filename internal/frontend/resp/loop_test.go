@@ -18,6 +18,7 @@ import (
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/frontendtest"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // observingNode calls observe before each ReadLocal.
@@ -50,7 +51,7 @@ func connectMany(f *fixture, count int) (clients []*testClient) {
 // Each key is the instant before it was sent. The smallest limit has one loop.
 func TestLoopGathersKeysAndReadsTheClockAfterThem(t *testing.T) {
 	var gatheredCount atomic.Int64
-	f := startFixture(t, smallestLimitBytes, func(options *Options) {
+	f := startFixture(t, smallestLimitBytes, disableShedding, func(options *Options) {
 		options.Node = observingNode{options.Node, func(receivedAt clock.Instant, keys [][]byte) {
 			for _, key := range keys {
 				if sentAt, _ := strconv.ParseInt(string(key), 10, 64); receivedAt < clock.Instant(sentAt) {
@@ -118,7 +119,7 @@ func exerciseClients(f *fixture, clients []*testClient) {
 }
 
 func TestLoopKeepsEachConnectionsRepliesApart(t *testing.T) {
-	f := startFixture(t, smallestLimitBytes)
+	f := startFixture(t, smallestLimitBytes, disableShedding)
 	exerciseClients(f, connectMany(f, 12))
 }
 
@@ -142,11 +143,11 @@ func TestLoopServesTLS(t *testing.T) {
 	serverConfig, config := frontendtest.NewTLSConfigs()
 	f := startListeningFixture(t, defaultLimitBytes, func(listener net.Listener) net.Listener {
 		return smallBufferListener{listener, serverConfig}
-	})
+	}, disableShedding)
 	clients := connectMany(f, 6)
 	for _, client := range clients {
-		secured := tls.Client(client.socket, config)
-		client.writer, client.reader = secured, bufio.NewReader(secured)
+		secured := tls.Client(client.conn, config)
+		client.conn, client.reader = secured, bufio.NewReader(secured)
 	}
 	exerciseClients(f, clients)
 
@@ -185,6 +186,7 @@ func TestIdleConnectionEnds(t *testing.T) {
 
 // The loop reads a value into its output where the size of the previous one predicts.
 func TestLargeValueIsFollowedByAnyOther(t *testing.T) {
+	testsize.SkipIfShort(t)
 	f := startFixture(t, 64<<20)
 	client, random := f.connect(), rand.New(rand.NewPCG(1, 2))
 	replies := map[string]string{"absent": "nil", "evicted": "e"}

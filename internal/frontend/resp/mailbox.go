@@ -31,7 +31,7 @@ func (o *operation) deliverResult(result frontend.Result) {
 		return
 	}
 	isCopied := m.storeResultLocked(o, &result)
-	if !isCopied && o.valueBytes <= frontend.MaxCopiedValueBytes {
+	if !isCopied && (result.IsValueLent || o.valueBytes <= frontend.MaxCopiedValueBytes) {
 		o.result.Value = bytes.Clone(o.result.Value)
 	}
 	o.nextCompleted, m.completed = m.completed, o

@@ -101,7 +101,7 @@ func TestLargestReplyIsStreamed(t *testing.T) {
 		client.expect(largestValue)
 	}
 	if growthBytes := measurePeakGrowth(); growthBytes > smallestLimitBytes+keyspace.MaxValueBytes {
-		t.Errorf("memory growth = %d bytes, expected at most the budget and the node's value", growthBytes)
+		t.Errorf("memory growth = %d bytes, expected at most the buffer limit and the node's value", growthBytes)
 	}
 	bystander := f.connect()
 	bystander.send("STRLEN k")
@@ -156,7 +156,7 @@ func TestClientThatNeverReadsIsBoundedAndDropped(t *testing.T) {
 	var isDropped atomic.Bool
 	go func() {
 		for err := error(nil); err == nil; {
-			_, err = io.WriteString(client.socket, pipeline)
+			_, err = io.WriteString(client.conn, pipeline)
 		}
 		isDropped.Store(true)
 	}()
@@ -193,6 +193,7 @@ func TestTransactionMemoryIsLimited(t *testing.T) {
 }
 
 func TestFailedTransactionsReplyMayExceedTheLimit(t *testing.T) {
+	testsize.SkipIfShort(t)
 	const commandCount = 100_000
 	f := startFixture(t, smallestLimitBytes)
 	client := f.connect()
@@ -233,7 +234,7 @@ func TestExhaustedLimitRefusesMissesAndServesHits(t *testing.T) {
 
 // Each write either succeeds or is refused without effect, and all clients finish.
 func TestConcurrentLargeWrites(t *testing.T) {
-	f := startFixture(t, smallestLimitBytes)
+	f := startFixture(t, smallestLimitBytes, disableShedding)
 	var writers sync.WaitGroup
 	for _, key := range makeKeys(12) {
 		client := f.connect()
@@ -266,6 +267,7 @@ func TestVanishedClientReleasesMemory(t *testing.T) {
 }
 
 func TestConnectionLimit(t *testing.T) {
+	testsize.SkipIfShort(t)
 	f := startFixture(t, smallestLimitBytes)
 	clients := make([]*testClient, f.server.getMaxConnectionCount(nil))
 	for index := range clients {

@@ -205,7 +205,10 @@ func TestRandomSchedules(t *testing.T) {
 	for seed := uint64(0); seed < seedCount; seed += seedCount / testsize.ChooseCount(seedCount, 2) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
-			f := startFixture(t, smallestLimitBytes, func(options *Options) { options.DrainTimeout = time.Millisecond })
+			f := startFixture(t, smallestLimitBytes, func(options *Options) {
+				// The stall timer wakes a blocked connection, which would hide a lost wake-up.
+				options.DrainTimeout, options.StallTimeout = time.Millisecond, 2*stallChecksPerTimeout*testTimeout
+			})
 			f.node.SetHolding(true)
 			f.node.SetReturnsState(seed >= 12)
 			random, keys := rand.New(rand.NewPCG(seed, 0)), makeKeys(3)
@@ -318,7 +321,7 @@ func TestShutdownAnswersPendingCommands(t *testing.T) {
 }
 
 func TestDrainTimeoutFailsPendingCommands(t *testing.T) {
-	f, client := startHoldingFixture(t, func(options *Options) { options.DrainTimeout = time.Millisecond })
+	f, client := startHoldingFixture(t, abortAtShutdown)
 	client.send("SET a v", "GET b", "SET b v", "PING")
 	requests := f.takeExpected("set a, read b")
 	f.cancel()

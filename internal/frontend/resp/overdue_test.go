@@ -56,6 +56,7 @@ func (f *fixture) connectObserved(startedCount *atomic.Int64) *testClient {
 }
 
 func TestCommandsBehindATimeoutGetNoTimeoutOfTheirOwn(t *testing.T) {
+	testsize.SkipIfShort(t)
 	f, keys := startFixture(t, 4<<20), makeKeys(4000)
 	var startedCount atomic.Int64
 	client := f.connectObserved(&startedCount)
@@ -84,6 +85,7 @@ func TestCommandsBehindATimeoutGetNoTimeoutOfTheirOwn(t *testing.T) {
 }
 
 func TestValueThatIsReadAgainBehindATimeoutGetsNoTimeoutOfItsOwn(t *testing.T) {
+	testsize.SkipIfShort(t)
 	f, client := startDroppingFixture(t)
 	client.send("GET slow", "GET large", "SET large v")
 	requests := f.takeExpected("read slow, read large")
@@ -103,6 +105,7 @@ func TestValueThatIsReadAgainBehindATimeoutGetsNoTimeoutOfItsOwn(t *testing.T) {
 
 // A node sends a marked-stale reply only at its deadline.
 func TestDroppedStaleValueGetsNoSecondTimeout(t *testing.T) {
+	testsize.SkipIfShort(t)
 	f, client := startDroppingFixture(t)
 	client.send("LS.GET large")
 	stale := makeResult(1, largestValue)
@@ -119,6 +122,7 @@ func TestDroppedStaleValueGetsNoSecondTimeout(t *testing.T) {
 }
 
 func TestValueThatIsReadAgainAfterASlowAnswerKeepsItsDeadline(t *testing.T) {
+	testsize.SkipIfShort(t)
 	f, client := startDroppingFixture(t)
 	client.send("GET large")
 	first := f.node.TakeHeld(t, 1)[0]
@@ -137,6 +141,7 @@ func TestValueThatIsReadAgainAfterASlowAnswerKeepsItsDeadline(t *testing.T) {
 }
 
 func TestTimeoutRunsWhileEarlierValuesAreReadAgain(t *testing.T) {
+	testsize.SkipIfShort(t)
 	const firstWait, secondWait = 100 * time.Millisecond, 2 * flow.LatencyTarget
 	f, client := startDroppingFixture(t)
 	client.send("GET a", "GET b")
@@ -159,6 +164,7 @@ func TestTimeoutRunsWhileEarlierValuesAreReadAgain(t *testing.T) {
 
 // Otherwise a slow client could not get a reply that is larger than the memory.
 func TestTimeoutPausesWhileTheClientReadsEarlierReplies(t *testing.T) {
+	testsize.SkipIfShort(t)
 	const firstWait = 100 * time.Millisecond
 	node, handler := startScriptedConnection("GET a\r\nGET b\r\n")
 	c := handler.(soleConnection)

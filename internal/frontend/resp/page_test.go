@@ -105,6 +105,19 @@ func TestDoneCopiesSmallValues(t *testing.T) {
 	client.expect("[" + value + " " + value + " " + value + "]")
 }
 
+func TestDoneCopiesALargeValueThatIsLent(t *testing.T) {
+	f, client := startHoldingFixture(t)
+	client.send("MGET a b")
+	value := strings.Repeat("v", 2*frontend.MaxCopiedValueBytes)
+	for _, request := range f.node.TakeHeld(t, 2) {
+		result := makeResult(1, value)
+		result.IsValueLent = true
+		request.Done(result)
+		clear(result.Value)
+	}
+	client.expect("[" + value + " " + value + "]")
+}
+
 // A woken connection takes input from its queue, and can have its turn to read in the same round.
 func TestSecondTurnInOneRoundRepeatsNoCommand(t *testing.T) {
 	node := frontendtest.NewNode(wire.Member{})
@@ -200,7 +213,7 @@ func TestBusyServerRefusesOnlyClientsOfOtherRegions(t *testing.T) {
 }
 
 func TestPendingWritesLeaveMemoryForReads(t *testing.T) {
-	f := startFixture(t, smallestLimitBytes, func(options *Options) { options.DrainTimeout = time.Millisecond })
+	f := startFixture(t, smallestLimitBytes, disableShedding, func(options *Options) { options.DrainTimeout = time.Millisecond })
 	f.node.SetHolding(true)
 	reader, writers := f.connect(), connectMany(f, 400)
 	writers[len(writers)-1].send("PING")

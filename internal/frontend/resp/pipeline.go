@@ -9,6 +9,7 @@ import (
 // operation.go starts and orders their operations, and send.go sends them.
 type pipeline struct {
 	loop    *loop
+	slot    *connectionSlot
 	memory  *memory
 	session frontend.Session
 	mailbox mailbox
@@ -19,6 +20,8 @@ type pipeline struct {
 	// lastOperations holds the last unsettled operation of each key.
 	lastOperations operationIndex
 	inFlightCount  int
+	// lists holds the run of LS.LIST commands at the start of the input.
+	lists []heldList
 	// deferred holds the queued operations that have not started, because their turn had copied too much.
 	deferred []*operation
 	// waitingWrites holds each shard's writes in stateWaiting. They start in order, because different keys can share a row or a constraint.
@@ -51,7 +54,7 @@ func (p *pipeline) pushEncoded(encoded []byte) {
 // time at which the command was received and, if r can use them, its keys' local results.
 func (p *pipeline) startReply(r *reply, lookup *localLookup) {
 	p.replies.push(r)
-	r.mailbox, r.pendingCount = &p.mailbox, len(r.operations)
+	r.mailbox, r.pendingCount, r.receivedAt = &p.mailbox, len(r.operations), lookup.receivedAt
 	nodeTime := p.nodeClock.getTime(p.loop.getRoundTime())
 	for index := range r.operations {
 		o := &r.operations[index]
@@ -92,6 +95,7 @@ func (p *pipeline) startDeferred() {
 // popReply removes the first reply, whose operations have all settled, and releases its memory.
 func (p *pipeline) popReply() {
 	r := p.replies.pop()
+	p.recordIfSlow(r)
 	p.backpressureCount = max(p.backpressureCount-1, 0)
 	r.account.Release(r.reservedBytes)
 	p.memory.reads.Release(r.spareBytes)

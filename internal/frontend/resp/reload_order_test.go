@@ -20,7 +20,7 @@ func TestRefusedReloadKeepsEarlierVersion(t *testing.T) {
 		"at shutdown": {7 * keyspace.MaxValueBytes / 4, func(f *fixture) { f.takeExpected("read k"); f.cancel() }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, smallestLimitBytes, func(options *Options) { options.DrainTimeout = time.Millisecond })
+			f := startFixture(t, smallestLimitBytes, abortAtShutdown)
 			f.node.SetHolding(true)
 			client := f.connect()
 			otherClientsBytes := int(smallestLimitBytes - f.bufferLimit.GetUsedBytes() - test.freeBytes)

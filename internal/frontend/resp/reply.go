@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/quota"
 	"example.com/lodestar/internal/keyspace"
@@ -46,6 +47,7 @@ type reply struct {
 
 	// The remaining fields are those of a reply that has operations.
 
+	receivedAt  clock.Instant
 	hasReloaded bool
 	// largestDroppedBytes of its values' memory stay reserved until its end, and spareBytes of that are unused.
 	largestDroppedBytes, spareBytes int
@@ -87,7 +89,7 @@ func allocateReply(keyCount, storageBytes int) *reply {
 
 func (r *reply) recycle() {
 	if pool := findPool(len(r.operations), cap(r.storage)); pool != nil {
-		r.operations[0].request.Value = nil
+		r.operations[0].request.Value, r.operations[0].request.Condition = nil, nil
 		*r = reply{operations: r.operations, storage: r.storage[:0]}
 		pool.Put(r)
 	}
@@ -115,6 +117,7 @@ func (r *reply) setKeys(keys [][]byte, options readOptions) {
 		request.Operation, request.Key, request.Done = definition.operation, r.store(key), o.done
 		request.MinVersion, request.IsStrict, request.CopiesValue = options.minVersion, options.isStrict, true
 		request.AllowsStale = definition.format == formatVersioned
+		request.Condition = options.condition
 	}
 }
 

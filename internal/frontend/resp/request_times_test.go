@@ -39,13 +39,13 @@ func TestWriteBehindReadsHasTheirQueuesStart(t *testing.T) {
 	}
 	write := f.node.TakeHeld(t, 1)[0]
 	if write.QueueStartedAt == 0 || write.QueueStartedAt >= releasedAt || write.ReceivedAt < releasedAt {
-		t.Errorf("BacklogStartedAt = %v and ReceivedAt = %v, expected one on each side of %v", write.QueueStartedAt, write.ReceivedAt, releasedAt)
+		t.Errorf("QueueStartedAt = %v and ReceivedAt = %v, expected one on each side of %v", write.QueueStartedAt, write.ReceivedAt, releasedAt)
 	}
 	write.Done(frontend.Result{Status: frontend.StatusOK})
 	for range len(keys) + 1 {
 		client.readReply()
 	}
-	waitUntil(t, "a write starts a new backlog", func() bool {
+	waitUntil(t, "a write starts a new input queue", func() bool {
 		client.send("SET k v")
 		write := f.node.TakeHeld(t, 1)[0]
 		isNew := write.QueueStartedAt > releasedAt

@@ -84,6 +84,9 @@ func (p *pipeline) sendResults(out *output, r *reply) executionStatus {
 			out.isTruncated = true
 			p.loop.server.closeCounters.WithLabelValues("truncated").Inc()
 			return statusContinue
+		case r.definition == listKeysCommand:
+			p.holdList(r, o)
+			p.releaseValue(out, o)
 		default:
 			r.writeResult(out, o)
 			p.releaseValue(out, o)

@@ -10,6 +10,7 @@
 package resp
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/quota"
@@ -55,6 +57,8 @@ type Options struct {
 	AdoptNative func(ctx context.Context, stream multiplex.Stream, grant *auth.Grant, version int) multiplex.Handler
 	// CountRefusals, unless nil, reports reads and writes that were refused without reaching Node. It runs in any goroutine.
 	CountRefusals func(code frontend.RefusalCode, readCount, writeCount int)
+	// GetStatistics, unless nil, supplies DBSIZE and INFO. It runs in any goroutine.
+	GetStatistics func() frontend.Statistics
 	// Shedder is shared by the process's servers. If it is nil, the server has its own.
 	Shedder *flow.Shedder
 	// Connections is shared likewise.
@@ -72,6 +76,8 @@ type Options struct {
 	StallTimeout time.Duration
 	// DrainTimeout bounds the wait for pending commands at shutdown. The default is 2 s.
 	DrainTimeout time.Duration
+	// disconnectDelay is the time from DrainTimeout until the clients are disconnected. Only tests replace its default, lingerTimeout.
+	disconnectDelay time.Duration
 }
 
 // Server serves RESP connections.
@@ -83,12 +89,14 @@ type Server struct {
 	connections                sync.WaitGroup
 	stage                      atomic.Int32
 	missingStates              missingStates
+	clients                    clientTable
+	slowLog                    slowLog
 	// startNative hands a connection's stream over.
 	startNative      func(*connection)
 	connectionCount  atomic.Int64
 	lastConnectionID atomic.Int64
-	// shedCount is the number of connections that ShedConnections has yet to close.
-	shedCount atomic.Int64
+	// shedCount is the number of connections that ShedConnections has yet to close, of those opened before the clock.Instant shedOpenedBefore.
+	shedCount, shedOpenedBefore atomic.Int64
 
 	commandCounter, shedCounter prometheus.Counter
 	closeCounters               *prometheus.CounterVec
@@ -115,6 +123,9 @@ func NewServer(options Options) *Server {
 	if options.CountRefusals == nil {
 		options.CountRefusals = func(frontend.RefusalCode, int, int) {}
 	}
+	if options.GetStatistics == nil {
+		options.GetStatistics = func() frontend.Statistics { return frontend.Statistics{} }
+	}
 	if options.Shedder == nil {
 		options.Shedder = new(flow.Shedder)
 	}
@@ -125,7 +136,7 @@ func NewServer(options Options) *Server {
 	loopCount := max(1, min(runtime.GOMAXPROCS(0), int(limitBytes/8/loopBytes)))
 	loopOutputBytes := min(max(int(limitBytes)/32/loopCount, maxPooledBytes), maxOutputBytes)
 	if fixedBytes := loopCount * (loopBytes + loopOutputBytes); !options.BufferLimit.ForConnections().Reserve(fixedBytes) {
-		panic(fmt.Sprintf("resp: Budget of %d bytes cannot hold the %d bytes of its loops", limitBytes, fixedBytes))
+		panic(fmt.Sprintf("resp: buffer limit of %d bytes cannot hold the %d bytes of its loops", limitBytes, fixedBytes))
 	}
 	factory := promauto.With(options.Registerer)
 	s := &Server{
@@ -166,11 +177,13 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		cancel()
 		s.shutDown(loops)
 	}()
+	waitingStreams := new(multiplex.WaitingStreams)
 	for index := range s.loopCount {
 		multiplexer, err := multiplex.NewLoop()
 		if err != nil {
 			return fmt.Errorf("start a RESP loop: %w", err)
 		}
+		multiplexer.ShareWaitingStreams(waitingStreams)
 		shared := newLoop(s)
 		shared.maxReplyDelay = flow.LatencyTarget / 2
 		if host, isHost := s.options.Node.(frontend.LoopHost); isHost {
@@ -220,7 +233,7 @@ func (s *Server) shutDown(loops []*multiplex.Loop) {
 	}
 	raiseStage()
 	defer time.AfterFunc(s.options.DrainTimeout, raiseStage).Stop()
-	defer time.AfterFunc(s.options.DrainTimeout+lingerTimeout, raiseStage).Stop()
+	defer time.AfterFunc(s.options.DrainTimeout+cmp.Or(s.options.disconnectDelay, lingerTimeout), raiseStage).Stop()
 	s.connections.Wait()
 }
 
@@ -247,12 +260,16 @@ func (s *Server) GetConnectionCount() int { return int(s.connectionCount.Load())
 
 // ShedConnections closes the next count connections that have had all their commands
 // answered, so that their clients reconnect elsewhere. Idle connections cause no load, and
-// stay open. A command that crosses the close is not executed. A call replaces the previous count.
-func (s *Server) ShedConnections(count int) { s.shedCount.Store(int64(count)) }
+// stay open. So do those younger than minAge, whose clients may have no other address.
+// A command that crosses the close is not executed. A call replaces the previous one.
+func (s *Server) ShedConnections(count int, minAge time.Duration) {
+	s.shedOpenedBefore.Store(int64(clock.Now().Add(-minAge)))
+	s.shedCount.Store(int64(count))
+}
 
-// TakeShedRequest reports whether the caller's connection is one to shed.
-func (s *Server) TakeShedRequest() bool {
-	isShed := s.shedCount.Load() > 0 && s.shedCount.Add(-1) >= 0
+// takeShedRequest reports whether a connection that was opened at openedAt is one to shed.
+func (s *Server) takeShedRequest(openedAt clock.Instant) bool {
+	isShed := s.shedCount.Load() > 0 && int64(openedAt) <= s.shedOpenedBefore.Load() && s.shedCount.Add(-1) >= 0
 	if isShed {
 		s.closeCounters.WithLabelValues("shed").Inc()
 	}

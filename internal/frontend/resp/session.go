@@ -94,6 +94,7 @@ func (c *connection) setName(name string) {
 	_, region, hasRegion := strings.Cut(name, "lodestar-region=")
 	region, _, _ = strings.Cut(region, ",")
 	c.name = name
+	c.publishDescription()
 	c.pipeline.isFailover = hasRegion && region != c.server.options.Node.GetMember().Region
 }
 
@@ -115,6 +116,10 @@ func (c *connection) handleClient(arguments [][]byte) []byte {
 		return okReply
 	case isKeyword(subcommand, "SETINFO") && len(arguments) == 2 && (isKeyword(arguments[0], "LIB-NAME") || isKeyword(arguments[0], "LIB-VER")):
 		return okReply
+	case isKeyword(subcommand, "LIST"):
+		return c.handleClientList(arguments)
+	case isKeyword(subcommand, "INFO") && len(arguments) == 0:
+		return c.describeClients(c.slot)
 	case isKeyword(subcommand, "TRACKING"):
 		return c.handleTracking(arguments)
 	case isKeyword(subcommand, "CACHING") && len(arguments) == 1:
@@ -124,7 +129,7 @@ func (c *connection) handleClient(arguments [][]byte) []byte {
 		c.expectsMulti = true
 		return okReply
 	}
-	return explainSubcommand("CLIENT", subcommand, "ID, GETNAME, SETNAME, SETINFO, TRACKING or CACHING")
+	return explainSubcommand("CLIENT", subcommand, "ID, INFO, LIST, GETNAME, SETNAME, SETINFO, TRACKING or CACHING")
 }
 
 // handleTracking accepts only the mode in which a client announces each read that it would cache.
@@ -144,8 +149,8 @@ func (c *connection) handleNative(arguments [][]byte) []byte {
 	switch {
 	case c.server.options.AdoptNative == nil:
 		return appendErrorf(nil, "ERR this server does not offer the native protocol")
-	case len(arguments[0]) != 1 || arguments[0][0] < '2' || arguments[0][0] > '3':
-		return appendErrorf(nil, "ERR native protocol version is %s, expected 2 or 3", quoteText(arguments[0]))
+	case len(arguments[0]) != 1 || arguments[0][0] < '2' || arguments[0][0] > '5':
+		return appendErrorf(nil, "ERR native protocol version is %s, expected 2 to 5", quoteText(arguments[0]))
 	}
 	c.phase, c.nativeVersion = phaseNative, int(arguments[0][0]-'0')
 	return okReply

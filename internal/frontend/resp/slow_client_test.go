@@ -37,10 +37,10 @@ func TestSlowReaderIsNotClosed(t *testing.T) {
 	client := f.connect()
 	client.send(append(slices.Repeat([]string{"GET k"}, readCount), "QUIT")...)
 	for range slowStepCount {
-		_, _ = io.CopyN(io.Discard, client.socket, partBytes) // The total shows a failure.
+		_, _ = io.CopyN(io.Discard, client.conn, partBytes) // The total shows a failure.
 		time.Sleep(slowStepDuration)
 	}
-	restBytes, err := io.Copy(io.Discard, client.socket)
+	restBytes, err := io.Copy(io.Discard, client.conn)
 	if totalBytes := int(restBytes) + slowStepCount*partBytes; totalBytes < readCount*len(largestValue) {
 		t.Errorf("received %d bytes with error %v, expected %d values of %d", totalBytes, err, readCount, len(largestValue))
 	}

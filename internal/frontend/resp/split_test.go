@@ -11,10 +11,12 @@ import (
 	"example.com/lodestar/internal/frontend/frontendtest"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/multiplex"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // Each long argument consists of commands, which must not run whether it is accepted or discarded.
 func TestRepliesDoNotDependOnInputSplits(t *testing.T) {
+	testsize.SkipIfShort(t)
 	commands := "GET other\n      EXISTS other\r\n" + encodeCommand("GET", "other") + "\r\nSET price 0\r\n"
 	makeText := func(size int) string { return strings.Repeat(commands, size/len(commands)+1)[:size] }
 	var input []byte

@@ -82,6 +82,9 @@ func (c *connection) queueInTransaction(definition *command, arguments [][]byte,
 	if c.transaction.isCaching {
 		return c.rejectCommand(size, []byte(cachingReply))
 	}
+	if definition.isList {
+		return c.rejectCommand(size, appendErrorf(nil, "ERR MULTI does not accept LS.LIST; send it in a plain pipeline (in redis-py, pipeline(transaction=False))"))
+	}
 	if !definition.isRead() && definition.name != "ping" && definition.name != "echo" {
 		return c.rejectCommand(size, appendErrorf(nil,
 			"ERR MULTI accepts only reads, because Lodestar has no transactions; send '%s' in a plain pipeline (in redis-py, pipeline(transaction=False))",
@@ -109,7 +112,7 @@ func (c *connection) newQueuedReply(definition *command, arguments [][]byte, opt
 	switch {
 	case !definition.isRead():
 		encoded = definition.handle(c, arguments)
-	case definition.format != formatTTL:
+	case definition.name != "pttl":
 		return c.newReply(definition, definition.getKeys(arguments), options, nil, 0)
 	}
 	r := &reply{encoded: encoded, account: c.memory.current, reservedBytes: replyBytes + cap(encoded)}

@@ -26,9 +26,10 @@ func (o *operation) getPrecedingWrite() *operation {
 }
 
 // requestWrittenState asks for the state that answers the reads up to lastRead, if their write has not reached the node.
+// A write whose condition is unmet would return none.
 func (p *pipeline) requestWrittenState(lastRead *operation) {
 	write := lastRead.precedingWrite
-	if lastRead.state != stateWaiting || write.state != stateWaiting && write.submitIndex != p.loop.submitCount {
+	if lastRead.state != stateWaiting || write.request.Condition != nil || write.state != stateWaiting && write.submitIndex != p.loop.submitCount {
 		return
 	}
 	if !p.memory.reads.ReserveOptional(len(write.request.Value)) {

@@ -10,6 +10,7 @@ import (
 	"example.com/lodestar/internal/frontend/frontendtest"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/verify/knownissue"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func makeWriteResult(version keyspace.Version, value string) frontend.Result {
@@ -37,6 +38,7 @@ func TestReadsBetweenWritesGetTheStoredState(t *testing.T) {
 }
 
 func TestOvertakenReadWithoutAStateIsRefused(t *testing.T) {
+	testsize.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		result   frontend.Result
 		expected string
@@ -140,7 +142,7 @@ func TestReadThatArrivesAfterItsWriteWasSentGoesToTheNode(t *testing.T) {
 }
 
 func TestWriteDoesNotOvertakeAReadThatTheNodeHas(t *testing.T) {
-	f, client := startHoldingFixture(t, func(options *Options) { options.DrainTimeout = time.Millisecond })
+	f, client := startHoldingFixture(t, abortAtShutdown)
 	f.node.SetReturnsState(true)
 	client.send("SET a 1", "SET b 1", "GET a", "GET b", "SET a 2", "SET b 2")
 	writes := f.takeExpected("set a, set b")
@@ -156,7 +158,7 @@ func TestWriteDoesNotOvertakeAReadThatTheNodeHas(t *testing.T) {
 }
 
 func TestDrainTimeoutFailsAnOvertakenRead(t *testing.T) {
-	f, client := startHoldingFixture(t, func(options *Options) { options.DrainTimeout = time.Millisecond })
+	f, client := startHoldingFixture(t, abortAtShutdown)
 	first, second := startOvertakingWrites(f, client, "GET b")
 	f.cancel()
 	client.expect("-UNKNOWN ...", "-RETRYAFTER ...", "-UNKNOWN ...")

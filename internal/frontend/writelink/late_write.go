@@ -8,6 +8,7 @@ import (
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/network/rpc"
 )
 
 // pauseChecksPerTimeout is how often a Guard must be advanced within its request timeout.
@@ -33,6 +34,13 @@ type Guard struct {
 	advancedAt, bufferedUntil clock.Instant
 	// unknownUntil holds the latest time at which the origin may accept a session's unknown write.
 	unknownUntil map[*frontend.Session]clock.Instant
+}
+
+// NewGuard returns a guard that env advances.
+func NewGuard(env rpc.Env, requestTimeout time.Duration) *Guard {
+	g := &Guard{requestTimeout: requestTimeout, advancedAt: env.Now(), unknownUntil: map[*frontend.Session]clock.Instant{}}
+	rpc.Repeat(env, requestTimeout/pauseChecksPerTimeout, func() { g.advance(env.Now()) })
+	return g
 }
 
 // CheckWrite returns the refusal of request, or nil.

@@ -7,6 +7,7 @@ import (
 	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/network/routing"
 	"example.com/lodestar/internal/network/rpc"
 )
 
@@ -14,7 +15,7 @@ const (
 	// maxRestartDuration is how long writes are held, each until its deadline, after the origin has announced its exit.
 	maxRestartDuration = 5 * time.Second
 	// maxReconnectDuration replaces it if the connection closes without that announcement.
-	maxReconnectDuration = rpc.BriefStallDuration
+	maxReconnectDuration = routing.BriefStallDuration
 )
 
 // state is the step of the origin's restart. Writes are held in all but stateSending.

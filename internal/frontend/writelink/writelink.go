@@ -14,6 +14,7 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/originlink"
 	"example.com/lodestar/internal/network/rpc"
 )
 
@@ -42,6 +43,8 @@ func (w Write) isHeld() bool { return w.SentAt == clock.Never }
 // GetWrittenState returns the WrittenKind and Value of the result of w, which reply has acknowledged.
 func (w Write) GetWrittenState(reply *wire.WriteReply) (keyspace.Kind, []byte) {
 	switch {
+	case reply.Status == wire.WriteUnmet:
+		return 0, nil
 	case reply.IsRewritten && reply.RewrittenKind != keyspace.KindValue && reply.RewrittenKind != keyspace.KindAbsent:
 		return keyspace.KindInvalidated, nil
 	case !w.Request.ReturnsState:
@@ -57,14 +60,17 @@ func (w Write) GetWrittenState(reply *wire.WriteReply) (keyspace.Kind, []byte) {
 
 // Callbacks receives each write's outcome, in exactly one call.
 type Callbacks struct {
+	// OnSequenced also gets wire.WriteUnmet.
 	OnSequenced func(write Write, reply *wire.WriteReply)
 	// OnFailure gets a result that is refused, invalid or unknown. A refusal may lack a RetryAfter.
 	OnFailure func(request *frontend.Request, result frontend.Result)
+	// OnConnect is optional. It follows each connection to an active replica.
+	OnConnect func()
 }
 
-// Link is a connection to an origin, with its pending writes. Its methods run in turns.
+// Link is a connection to the active origin replica, with its pending writes. Its methods run in turns.
 type Link struct {
-	*rpc.Link
+	*originlink.Link
 	// Guard also covers the writes that the caller sends by another route.
 	Guard        *Guard
 	env          rpc.Env
@@ -81,16 +87,12 @@ type Link struct {
 	knownBudget wire.BudgetState
 }
 
-// New starts connecting to origin, in group.
-func New(env rpc.Env, group *rpc.LinkGroup, origin rpc.Address, requestTimeout time.Duration, callbacks Callbacks) *Link {
-	l := &Link{env: env, callbacks: callbacks}
-	l.Guard = &Guard{requestTimeout: requestTimeout, advancedAt: env.Now(), unknownUntil: map[*frontend.Session]clock.Instant{}}
-	l.Link = group.NewLink(origin, rpc.LinkCallbacks{OnConnect: l.handleConnect, OnMessage: l.handleMessage, OnDisconnect: l.handleDisconnect})
+// New starts connecting to the replicas of an origin.
+func New(env rpc.Env, origins []rpc.Address, requestTimeout time.Duration, callbacks Callbacks) *Link {
+	l := &Link{env: env, callbacks: callbacks, Guard: NewGuard(env, requestTimeout)}
+	l.Link = originlink.New(env, origins, rpc.LinkCallbacks{OnConnect: l.handleConnect, OnMessage: l.handleMessage, OnDisconnect: l.handleDisconnect})
 	l.FollowClock()
-	rpc.Repeat(env, requestTimeout/pauseChecksPerTimeout, func() {
-		l.Guard.advance(env.Now())
-		l.ProbeClock()
-	})
+	rpc.Repeat(env, requestTimeout/pauseChecksPerTimeout, l.ProbeClock)
 	return l
 }
 
@@ -144,9 +146,13 @@ func (l *Link) sendWrite(id uint64) bool {
 		l.failWrite(id, *refusal)
 		return false
 	}
+	if request.Condition != nil && l.IsConnected() && l.GetVersion() < wire.Version6 {
+		l.failWrite(id, frontend.Result{Status: frontend.StatusRefused, Reason: frontend.ReasonNoConditions})
+		return false
+	}
 	message := &wire.Write{
 		ID: id, Key: request.Key, Value: request.Value, IsDelete: request.Operation == frontend.OperationDelete,
-		Deadline: int64(l.ConvertDeadline(write.deadline)), ReturnsState: request.ReturnsState,
+		Deadline: int64(l.ConvertDeadline(write.deadline)), ReturnsState: request.ReturnsState, Condition: request.Condition,
 	}
 	if l.isOriginSilent() || !l.SendBatched(message) {
 		l.failWrite(id, noOriginRefusal)
@@ -186,8 +192,14 @@ func (l *Link) abandonWrite(write Write, reason string) {
 }
 
 func (l *Link) handleConnect() {
+	if l.callbacks.OnConnect != nil {
+		l.callbacks.OnConnect()
+	}
 	if l.GetVersion() >= wire.Version4 {
 		l.Send(&l.knownBudget)
+	}
+	if l.IsAnnounced() {
+		l.endHold()
 	}
 	l.sendTrial()
 }
@@ -218,7 +230,7 @@ func (l *Link) handleReply(reply *wire.WriteReply) {
 	}
 	l.minSendableID = max(l.minSendableID, reply.ID+1)
 	switch reply.Status {
-	case wire.WriteSequenced:
+	case wire.WriteSequenced, wire.WriteUnmet:
 		l.callbacks.OnSequenced(l.takeWrite(reply.ID), reply)
 	case wire.WriteInvalid:
 		l.failWrite(reply.ID, frontend.Result{Status: frontend.StatusInvalid, Reason: reply.Reason})

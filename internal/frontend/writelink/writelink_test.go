@@ -35,7 +35,7 @@ func startFixture(t *testing.T) *fixture {
 	f := &fixture{T: t, world: rpctest.NewWorld(1), statuses: map[byte]frontend.Status{}}
 	f.startOrigin(acceptWrite)
 	f.client = f.world.Start(rpc.Address{Region: "r1", HostPort: "node:1"})
-	f.writer = New(f.client, rpc.NewLinkGroup(f.client), originAddress, time.Second, Callbacks{
+	f.writer = New(f.client, []rpc.Address{originAddress}, time.Second, Callbacks{
 		OnSequenced: func(write Write, _ *wire.WriteReply) { f.statuses[write.Request.Key[0]] = frontend.StatusOK },
 		OnFailure:   func(request *frontend.Request, result frontend.Result) { f.statuses[request.Key[0]] = result.Status },
 	})

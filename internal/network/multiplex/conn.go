@@ -19,7 +19,7 @@ var errWouldBlock = os.ErrDeadlineExceeded
 
 const sendRetryInterval = 10 * time.Millisecond
 
-// Conn is a TCP connection that a Loop can watch, also from under wrappers such as TLS.
+// Conn is a TCP or Unix connection that a Loop can watch, also from under wrappers such as TLS.
 // Read and Write are as those of net.TCPConn until then, and never block afterwards.
 type Conn struct {
 	*rawsocket.Conn
@@ -42,8 +42,8 @@ type Conn struct {
 	retriedAt time.Time
 }
 
-// NewConn takes over tcp.
-func NewConn(tcp *net.TCPConn) *Conn { return &Conn{Conn: rawsocket.NewConn(tcp)} }
+// NewConn takes over socket.
+func NewConn(socket rawsocket.Socket) *Conn { return &Conn{Conn: rawsocket.NewConn(socket)} }
 
 func (c *Conn) getConn() *Conn { return c }
 

@@ -61,7 +61,12 @@ func NewLoop() (*Loop, error) {
 }
 
 func newLoop(p poller) *Loop {
-	return &Loop{poller: p, streams: map[*stream]struct{}{}, clock: queueClock{start: time.Now()}, isWaiting: true}
+	return &Loop{poller: p, streams: map[*stream]struct{}{}, clock: queueClock{start: time.Now(), waitingStreams: new(WaitingStreams)}, isWaiting: true}
+}
+
+// ShareWaitingStreams joins the loop to the others of its server. It must precede Run.
+func (l *Loop) ShareWaitingStreams(waitingStreams *WaitingStreams) {
+	l.clock.waitingStreams = waitingStreams
 }
 
 // Serve runs one handler over any connection, until it closes its stream. It makes no

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 type handlerFunc func()
@@ -45,9 +46,12 @@ func newSocketPair(t *testing.T) (accepted net.Conn, peer *net.TCPConn) {
 }
 
 // startLoop returns a running loop. Its cleanup waits until the handlers have closed their streams.
-func startLoop(t *testing.T) *Loop {
+func startLoop(t *testing.T) *Loop { return startSharingLoop(t, new(WaitingStreams)) }
+
+func startSharingLoop(t *testing.T, waitingStreams *WaitingStreams) *Loop {
 	l, err := NewLoop()
 	requireNoError(t, err)
+	l.ShareWaitingStreams(waitingStreams)
 	var running sync.WaitGroup
 	running.Go(func() { l.Run(func() bool { return false }) })
 	t.Cleanup(func() {
@@ -94,6 +98,7 @@ func newEcho(readBytes int) func(Stream) {
 }
 
 func TestNoInputOrOutputIsLost(t *testing.T) {
+	testsize.SkipIfShort(t)
 	runOnEachSocket(t, func(t *testing.T, attach func(func(Stream)) *net.TCPConn) {
 		// The last size exceeds the socket buffers.
 		for _, writeBytes := range append(slices.Repeat([]int{3}, 50), 200_001) {
@@ -149,7 +154,10 @@ func TestEarliestTimerWakesHandler(t *testing.T) {
 
 // runQueues gives streamCount streams turnCount bytes each. A turn reads one, takes a whole round, and calls observe.
 func runQueues(t *testing.T, streamCount, turnCount int, observe func(queueDelay time.Duration)) {
-	l := startLoop(t)
+	runLoopQueues(t, startLoop(t), streamCount, turnCount, observe)
+}
+
+func runLoopQueues(t *testing.T, l *Loop, streamCount, turnCount int, observe func(queueDelay time.Duration)) {
 	var finished sync.WaitGroup
 	for range streamCount {
 		conn, peer := newSocketPair(t)
@@ -170,6 +178,7 @@ func runQueues(t *testing.T, streamCount, turnCount int, observe func(queueDelay
 }
 
 func TestQueueDelayCountsTheSocketBufferButNotABulkPipeline(t *testing.T) {
+	testsize.SkipIfShort(t)
 	for streamCount, expectsQueue := range map[int]bool{maxBulkStreamCount: false, 4: true} {
 		var maxDelay time.Duration
 		runQueues(t, streamCount, 120, func(delay time.Duration) { maxDelay = max(maxDelay, delay) })
@@ -179,8 +188,27 @@ func TestQueueDelayCountsTheSocketBufferButNotABulkPipeline(t *testing.T) {
 	}
 }
 
+func TestQueueDelayCountsThePipelinesOfAllLoops(t *testing.T) {
+	testsize.SkipIfShort(t)
+	for loopCount, expectsQueue := range map[int]bool{maxBulkStreamCount: false, 4: true} {
+		var waitingStreams WaitingStreams
+		var hasQueue atomic.Bool
+		var loops sync.WaitGroup
+		for range loopCount {
+			loops.Go(func() {
+				runLoopQueues(t, startSharingLoop(t, &waitingStreams), 1, 500, func(delay time.Duration) { hasQueue.CompareAndSwap(false, delay > flow.MaxQueueDelay) })
+			})
+		}
+		loops.Wait()
+		if hasQueue.Load() != expectsQueue {
+			t.Errorf("%d loops with one stream each: a delay exceeded %v: %v, expected %v", loopCount, flow.MaxQueueDelay, hasQueue.Load(), expectsQueue)
+		}
+	}
+}
+
 // Each turn reads a full buffer that was written one turn earlier, so no input gets old.
 func TestQueueDelayIsNotTheTimeSinceASocketWasEmpty(t *testing.T) {
+	testsize.SkipIfShort(t)
 	const streamCount, turnCount, readBytes = 4, 100, 64
 	loop := startLoop(t)
 	var streams sync.WaitGroup

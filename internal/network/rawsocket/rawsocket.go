@@ -17,10 +17,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Conn is a TCP connection whose Read and Write are as those of net.TCPConn,
-// deadlines included.
+// Socket is a *net.TCPConn or a *net.UnixConn.
+type Socket interface {
+	net.Conn
+	syscall.Conn
+	CloseWrite() error
+}
+
+// Conn has the Read and Write of its Socket, deadlines included.
 type Conn struct {
-	*net.TCPConn
+	Socket
 	raw            syscall.RawConn
 	reader, writer transfer
 }
@@ -35,10 +41,10 @@ type transfer struct {
 	errno     syscall.Errno
 }
 
-// NewConn takes over tcp.
-func NewConn(tcp *net.TCPConn) *Conn {
-	c := &Conn{TCPConn: tcp}
-	c.raw, _ = tcp.SyscallConn() // It fails only for a zero TCPConn.
+// NewConn takes over socket.
+func NewConn(socket Socket) *Conn {
+	c := &Conn{Socket: socket}
+	c.raw, _ = socket.SyscallConn() // It fails only for a zero value.
 	c.reader.attempt, c.writer.attempt = c.reader.attemptRead, c.writer.attemptWrite
 	return c
 }
@@ -117,7 +123,7 @@ func (c *Conn) runTransfer(t *transfer, name string, poll func(func(uintptr) boo
 	t.data, t.doneBytes, t.errno = data, 0, 0
 	err := poll(t.attempt)
 	if t.data = nil; err == nil && t.errno != 0 {
-		err = &net.OpError{Op: name, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(name, t.errno)}
+		err = &net.OpError{Op: name, Net: c.LocalAddr().Network(), Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(name, t.errno)}
 	}
 	return t.doneBytes, err
 }

@@ -57,7 +57,7 @@ func TestErrorsMatchThoseOfTCPConn(t *testing.T) {
 		t.Errorf("Read error = %v, expected a timeout", err)
 	}
 	_ = conn.SetDeadline(time.Time{})
-	_, _ = peer.SetLinger(0), peer.Close()
+	_, _ = peer.Socket.(*net.TCPConn).SetLinger(0), peer.Close()
 	if _, err := conn.Read(buffer); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("Read error = %v, expected a reset", err)
 	}

@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// ProbeInterval is the least time between pings on a link that is in use.
+	ProbeInterval = 20 * time.Millisecond
 	// StallMargin is how much longer than the round trip a ping may take.
 	StallMargin = 50 * time.Millisecond
 	// The delay before a redial doubles from minRedialDelay, usually up to MaxRedialDelay.
@@ -57,6 +59,8 @@ type Link struct {
 
 	redialAt    clock.Instant
 	redialDelay time.Duration
+
+	stallHistory
 }
 
 // GetState returns the state.
@@ -76,6 +80,14 @@ func (l *Link) GetReceivedAt() clock.Instant { return l.receivedAt }
 
 // IsPingPending reports whether a ping or a handshake is unanswered.
 func (l *Link) IsPingPending() bool { return l.isPingPending }
+
+// GetPingAge returns the age of the pending ping, or 0.
+func (l *Link) GetPingAge(now clock.Instant) time.Duration {
+	if !l.isPingPending {
+		return 0
+	}
+	return now.Sub(l.pingedAt)
+}
 
 // IsPingDue reports whether no ping is pending, and none was sent within interval.
 func (l *Link) IsPingDue(now clock.Instant, interval time.Duration) bool {
@@ -157,13 +169,19 @@ func (l *Link) SetStalled(isStalled bool) {
 	}
 }
 
-// DetectStall stalls an open link whose ping is overdue, and reports whether it did.
+// DetectStall stalls an open link whose ping is overdue, remembers that, and reports whether it did.
 // queueDelay is how long the peer is known to delay its input: slowness is not failure (I9).
-func (l *Link) DetectStall(now clock.Instant, queueDelay time.Duration) bool {
+// isLagging, unless nil, reports whether this process has caused the silence, which then starts again.
+func (l *Link) DetectStall(now clock.Instant, queueDelay time.Duration, isLagging func() bool) bool {
 	if l.state != StateOpen || now < l.GetOverdueAt().Add(queueDelay) {
 		return false
 	}
+	if isLagging != nil && isLagging() {
+		l.silentSince = now
+		return false
+	}
 	l.state = StateStalled
+	l.recordStall(now)
 	return true
 }
 

@@ -29,7 +29,7 @@ func TestPingIsOverdueAfterRoundTripMarginPauseAndQueue(t *testing.T) {
 		l.RecordPong(30 * millisecond)
 		l.RecordPing(100 * millisecond)
 		l.DiscountPause(150*millisecond, test.pause)
-		if l.DetectStall(test.expectedAt*millisecond, test.queueDelay) || !l.DetectStall((test.expectedAt+1)*millisecond, test.queueDelay) {
+		if l.DetectStall(test.expectedAt*millisecond, test.queueDelay, nil) || !l.DetectStall((test.expectedAt+1)*millisecond, test.queueDelay, nil) {
 			t.Errorf("%+v: overdue at %v", test, time.Duration(l.GetOverdueAt()))
 		}
 		l.RecordPong(1000 * millisecond)

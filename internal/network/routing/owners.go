@@ -16,7 +16,7 @@ type Route struct {
 	IsUsable bool
 	// IsWarming is true if the owner is still copying the key's partition.
 	IsWarming bool
-	// IsBusy is true if the owner has no spare capacity.
+	// IsBusy is true if the owner has no spare capacity, or keeps stalling.
 	IsBusy    bool
 	RoundTrip time.Duration
 }

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// probeInterval is the least time between pings on a link that is in use.
-	probeInterval = 25 * time.Millisecond
 	// repeatProbeInterval is the time between the pings for one slow request.
 	repeatProbeInterval = 200 * time.Millisecond
 	// maxProbeInterval is the time after which a link in use is pinged although
@@ -18,9 +16,6 @@ const (
 	maxProbeInterval = time.Second
 	// startTimeout is how long a first connection attempt counts as LinkStarting.
 	startTimeout = time.Second
-
-	// The least round trip rises by the elapsed time over baseDriftDivisor, 6 ms per minute, so that it follows a longer route.
-	baseDriftDivisor = 10_000
 )
 
 var linkTimeouts = routing.Timeouts{Connect: dialTimeout, Silence: 3500 * time.Millisecond}
@@ -78,13 +73,13 @@ type Link struct {
 	hasTimedOut  bool
 	batch        linkBatch
 	followsClock bool
-	clockSample  clockSample
+	clockSample  routing.ClockSample
 
 	// expectedSilence is the longest time between the messages of a healthy peer, or 0 if unknown.
 	expectedSilence time.Duration
-	// lastRoundTrip is the latest ping's, which ended at pongReceivedAt, and baseRoundTrip the connection's least.
-	lastRoundTrip, baseRoundTrip time.Duration
-	pongReceivedAt               clock.Instant
+	// lastRoundTrip is the latest ping's, and baseRoundTrip the connection's.
+	lastRoundTrip time.Duration
+	baseRoundTrip routing.BaseRoundTrip
 	// upSince is the end of the latest handshake or stall.
 	upSince clock.Instant
 }
@@ -136,11 +131,7 @@ func (l *Link) GetRoundTrip() time.Duration { return l.core.GetRoundTrip() }
 // GetQueueDelay returns by how much the latest ping exceeded the least round trip
 // of the connection, or a pending one already does.
 func (l *Link) GetQueueDelay() time.Duration {
-	roundTrip := l.lastRoundTrip
-	if l.core.IsPingPending() {
-		roundTrip = max(roundTrip, l.env.Now().Sub(l.core.GetPingedAt()))
-	}
-	return roundTrip - l.baseRoundTrip
+	return l.baseRoundTrip.GetQueueDelay(max(l.lastRoundTrip, l.core.GetPingAge(l.env.Now())))
 }
 
 // GetBufferedBytes returns the bytes that were sent and not yet written.
@@ -167,7 +158,7 @@ func (l *Link) Send(message wire.Message) bool {
 // detects a stall.
 func (l *Link) Probe() {
 	now := l.env.Now()
-	interval := max(probeInterval, l.batch.minInterval)
+	interval := max(routing.ProbeInterval, l.batch.minInterval)
 	if now.Sub(l.core.GetReceivedAt()) < l.expectedSilence {
 		interval = maxProbeInterval
 	}
@@ -211,7 +202,7 @@ func (l *Link) Reset() {
 		return
 	}
 	wasConnected := l.core.IsConnected()
-	l.hasTimedOut = l.core.GetSilence(l.env.Now()) > BriefStallDuration
+	l.hasTimedOut = l.core.GetSilence(l.env.Now()) > routing.BriefStallDuration
 	l.conn.Close()
 	l.conn = nil
 	l.batch.clearMessages()
@@ -248,11 +239,11 @@ func (l *Link) HandleMessage(_ Conn, message wire.Message) {
 
 func (l *Link) handlePong() {
 	now, wasConnected := l.env.Now(), l.core.IsConnected()
-	sample := l.core.RecordPong(now)
-	driftedBase := l.baseRoundTrip + now.Sub(l.pongReceivedAt)/baseDriftDivisor
-	l.lastRoundTrip, l.baseRoundTrip, l.pongReceivedAt = sample, sample, now
-	if wasConnected {
-		l.baseRoundTrip = min(sample, driftedBase)
+	if !wasConnected {
+		l.baseRoundTrip = routing.BaseRoundTrip{}
+	}
+	l.lastRoundTrip = l.core.RecordPong(now)
+	if l.baseRoundTrip.RecordSample(now, l.lastRoundTrip); wasConnected {
 		return
 	}
 	l.phase, l.upSince = phaseRunning, now
@@ -284,7 +275,7 @@ func (l *Link) check(pause time.Duration) clock.Instant {
 	}
 	now := l.env.Now()
 	l.core.DiscountPause(now, pause)
-	l.core.DetectStall(now, 0)
+	l.core.DetectStall(now, 0, nil)
 	switch action, dueAt := l.core.PlanAction(now, linkTimeouts); {
 	case action == routing.ActionDial:
 		l.group.requestDial(l)

@@ -3,18 +3,11 @@ package rpc
 import (
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/routing"
 )
 
 // A peer's clock runs slower than this process's by at most one part in clockDriftDivisor.
 const clockDriftDivisor = 100
-
-// clockSample is a reading of the peer's clock, and a later one of this process's.
-type clockSample struct{ remote, local clock.Instant }
-
-func (s clockSample) convertInstant(local clock.Instant) clock.Instant {
-	elapsed := local.Sub(s.local)
-	return s.remote.Add(elapsed - elapsed.Abs()/clockDriftDivisor)
-}
 
 // FollowClock makes the link read the peer's clock before it counts as connected, and then with each ping.
 func (l *Link) FollowClock() { l.followsClock = true }
@@ -32,7 +25,7 @@ func (l *Link) ConvertDeadline(deadline clock.Instant) clock.Instant {
 	if !l.IsConnected() {
 		return 0
 	}
-	return l.clockSample.convertInstant(deadline)
+	return l.clockSample.ConvertInstant(deadline, clockDriftDivisor)
 }
 
 // recordClock keeps the connection's sample with the least error. It returns false if it had to ask for one.
@@ -46,8 +39,8 @@ func (l *Link) recordClock(pong *wire.Pong) bool {
 		l.conn.Send(&wire.Ping{})
 		return false
 	}
-	if remote := clock.Instant(pong.SentAt); !l.core.IsConnected() || remote > l.clockSample.convertInstant(now) {
-		l.clockSample = clockSample{remote: remote, local: now}
+	if remote := clock.Instant(pong.SentAt); !l.core.IsConnected() || remote > l.clockSample.ConvertInstant(now, clockDriftDivisor) {
+		l.clockSample = routing.ClockSample{Remote: remote, Local: now}
 	}
 	return true
 }

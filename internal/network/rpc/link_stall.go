@@ -1,22 +1,20 @@
 package rpc
 
 import (
-	"time"
-
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/network/routing"
 )
-
-// BriefStallDuration is how long a silent peer still counts as reachable when the
-// alternative is costly, such as an origin read.
-const BriefStallDuration = 500 * time.Millisecond
 
 // IsBrieflyStalled reports whether the peer may only be slow, or this process may be.
 func (l *Link) IsBrieflyStalled() bool {
 	state := l.GetState()
-	return (state == LinkStalled || state == LinkStarting) && l.GetSilence() < BriefStallDuration
+	return (state == LinkStalled || state == LinkStarting) && l.GetSilence() < routing.BriefStallDuration
 }
 
 // HasBeenUpSince reports whether the link has been LinkUp without interruption since start.
 func (l *Link) HasBeenUpSince(start clock.Instant) bool {
 	return l.GetState() == LinkUp && l.upSince <= start
 }
+
+// KeepsStalling reports whether the peer has recently stalled more than once.
+func (l *Link) KeepsStalling() bool { return l.core.KeepsStalling(l.env.Now()) }

@@ -101,7 +101,7 @@ func TestFramesOfSlowPeersStayWithinTheLimit(t *testing.T) {
 		for range peerCount {
 			f.startPeer(testValueBytes, 10, 100*time.Millisecond)
 		}
-		f.expectCountsAfter(BriefStallDuration, 0)
+		f.expectCountsAfter(routing.BriefStallDuration, 0)
 		if count := f.halfReadCount.Load(); count > maxFrameCount {
 			symptom = fmt.Errorf("%d frames are in memory, expected at most %d", count, maxFrameCount)
 		}

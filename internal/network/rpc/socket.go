@@ -23,9 +23,12 @@ type socket struct {
 	// These fields are accessed in turns.
 	isClosed    bool
 	isUnflushed bool
+	// retainableFrame is the buffer of the message that is being delivered, if it has one of its own.
+	retainableFrame []byte
 
-	mutex  sync.Mutex // guards output and wasBatchLarge
-	output []byte
+	mutex      sync.Mutex // guards output, bulkOutput and wasBatchLarge
+	output     []byte
+	bulkOutput []bulkMessage
 	// wasBatchLarge predicts that the next output needs a shared buffer.
 	wasBatchLarge bool
 
@@ -45,18 +48,27 @@ func (s *socket) Send(message wire.Message) {
 		return
 	}
 	s.appendOutput(message)
+	s.scheduleFlush()
+}
+
+func (s *socket) scheduleFlush() {
 	if !s.isUnflushed {
 		s.isUnflushed = true
 		s.loop.unflushed = append(s.loop.unflushed, s)
 	}
 }
 
-func (s *socket) appendOutput(message wire.Message) {
+// checkOutputLimit reports whether the socket accepts more output.
+func (s *socket) checkOutputLimit() bool {
 	if bufferedBytes := s.GetBufferedBytes(); bufferedBytes > s.loop.MaxBufferedBytes {
 		// Every later message is dropped too, so the stream has no hole.
 		s.cancel(fmt.Errorf("%d bytes are unsent, which exceeds the limit of %d", bufferedBytes, s.loop.MaxBufferedBytes))
 	}
-	if s.ctx.Err() != nil {
+	return s.ctx.Err() == nil
+}
+
+func (s *socket) appendOutput(message wire.Message) {
+	if !s.checkOutputLimit() {
 		return
 	}
 	s.mutex.Lock()
@@ -131,6 +143,9 @@ func (s *socket) writeFrames(stream net.Conn) error {
 			s.bufferedBytes.Add(-int64(len(batch)))
 		}
 		batch = releaseIfLarge(batch)
+		if err := s.writeBulkMessage(stream); err != nil {
+			return err
+		}
 		select {
 		case <-s.wakeWriter:
 		case <-s.ctx.Done():

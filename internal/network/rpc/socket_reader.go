@@ -18,6 +18,8 @@ const minReadBufferBytes = 4 << 10
 type inputBatch struct {
 	parser   wire.Parser
 	messages []wire.Message
+	// frame is the shared buffer of the only message, or nil. Delivery clears it if the handler has retained it.
+	frame []byte
 }
 
 // socketReader passes the input of a socket to its handler.
@@ -119,10 +121,10 @@ func (r *socketReader) readLargeFrame(prefix []byte, frameBytes int) error {
 	}
 	r.largeTurn.Wait()
 	batch := r.batch
-	r.batch = new(inputBatch)
+	batch.frame, r.batch = frame, new(inputBatch)
 	r.largeTurn.Go(func() {
 		r.deliverBatch(batch)
-		releaseIfLarge(frame)
+		releaseIfLarge(batch.frame)
 		releaseBytes()
 	})
 	if !isReserved {
@@ -135,14 +137,16 @@ func (r *socketReader) readLargeFrame(prefix []byte, frameBytes int) error {
 func (s *socket) deliverBatch(batch *inputBatch) {
 	messages := AnswerFetches(s.handler, clock.Now(), batch.messages, readerOutput{s})
 	deliverMessages := func() {
+		s.retainableFrame = batch.frame
 		for _, message := range messages {
 			if s.isClosed {
-				return
+				break
 			}
 			if err := s.Deliver(s.loop.Now(), s, message, s.handler); err != nil {
 				s.closeWithError(err)
 			}
 		}
+		batch.frame, s.retainableFrame = s.retainableFrame, nil
 	}
 	if len(messages) > 0 {
 		if _, isRequest := messages[0].(*wire.Fetch); isRequest {

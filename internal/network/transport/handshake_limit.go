@@ -28,9 +28,9 @@ func (l *Listener) addHandshake(s *socket) bool {
 	if len(l.handshakes) < l.options.MaxHandshakeCount {
 		l.handshakes[s] = 0
 		s.isAwaitingPeer.Store(true)
-		if !rawsocket.HasInput(s.TCPConn) {
+		if !rawsocket.HasInput(s.Socket) {
 			// Silence in the kernel's queue counts, or each full set of silent peers would delay a client once more.
-			l.handshakes[s] = rawsocket.GetInputAge(s.TCPConn)
+			l.handshakes[s] = rawsocket.GetInputAge(s.Socket)
 		}
 		return true
 	}
@@ -41,15 +41,15 @@ func (l *Listener) addHandshake(s *socket) bool {
 			l.handshakes[other] = 0
 		case silence < handshakeSilence:
 			l.handshakes[other] += handshakePollInterval
-		case !rawsocket.HasInput(other.TCPConn):
-			_ = other.TCPConn.Close() // Its handshake fails, and drops it.
+		case !rawsocket.HasInput(other.Socket):
+			_ = other.Socket.Close() // Its handshake fails, and drops it.
 			lastClosedIndex = max(lastClosedIndex, other.acceptIndex)
 		}
 	}
 	// An earlier peer that has sent nothing has been silent for longer, whatever was counted for it.
 	for other := range l.handshakes {
-		if other.acceptIndex < lastClosedIndex && !rawsocket.HasInput(other.TCPConn) && !other.hasHandshakeInput.Load() {
-			_ = other.TCPConn.Close()
+		if other.acceptIndex < lastClosedIndex && !rawsocket.HasInput(other.Socket) && !other.hasHandshakeInput.Load() {
+			_ = other.Socket.Close()
 		}
 	}
 	return false

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/network/multiplex"
+	"example.com/lodestar/internal/network/rawsocket"
 )
 
 const (
@@ -53,7 +54,7 @@ type Options struct {
 // Listener is a net.Listener. With TLS, Accept returns a *TLSConn.
 type Listener struct {
 	*Queue
-	tcp     *net.TCPListener
+	source  net.Listener
 	options Options
 
 	mutex   sync.Mutex // guards the fields below
@@ -62,9 +63,9 @@ type Listener struct {
 	handshakes map[*socket]time.Duration
 }
 
-// NewListener takes over tcp.
-func NewListener(tcp *net.TCPListener, options Options) *Listener {
-	l := &Listener{Queue: NewQueue(tcp.Addr()), tcp: tcp, options: options, sockets: map[*socket]struct{}{}, handshakes: map[*socket]time.Duration{}}
+// NewListener takes over source, which is a *net.TCPListener or a *net.UnixListener.
+func NewListener(source net.Listener, options Options) *Listener {
+	l := &Listener{Queue: NewQueue(source.Addr()), source: source, options: options, sockets: map[*socket]struct{}{}, handshakes: map[*socket]time.Duration{}}
 	go l.acceptSockets()
 	if options.IdleTimeout > 0 {
 		go l.closeIdleSockets()
@@ -73,11 +74,11 @@ func NewListener(tcp *net.TCPListener, options Options) *Listener {
 }
 
 // Close stops accepting. The connections that Accept has returned stay open.
-func (l *Listener) Close() error { return errors.Join(l.tcp.Close(), l.Queue.Close()) }
+func (l *Listener) Close() error { return errors.Join(l.source.Close(), l.Queue.Close()) }
 
 func (l *Listener) acceptSockets() {
 	for acceptIndex := uint64(0); ; acceptIndex++ {
-		tcp, err := l.tcp.AcceptTCP()
+		accepted, err := l.source.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -86,7 +87,7 @@ func (l *Listener) acceptSockets() {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		s := &socket{Conn: multiplex.NewConn(tcp), listener: l, acceptIndex: acceptIndex}
+		s := &socket{Conn: multiplex.NewConn(accepted.(rawsocket.Socket)), listener: l, acceptIndex: acceptIndex}
 		switch err := l.admitSocket(s); {
 		case err != nil:
 			l.dropSocket(s, DropLimit, err)

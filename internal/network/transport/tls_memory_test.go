@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/frontend/frontendtest"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func TestInputBufferStaysWithinItsReservation(t *testing.T) {
+	testsize.SkipIfShort(t)
 	serverConfig, clientConfig := frontendtest.NewTLSConfigs()
 	tcp, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	requireNoError(t, err)

@@ -169,11 +169,11 @@ func (a *applier) handleMarker(t *Transaction) error {
 	if hasChanged {
 		h.PublishFamilies()
 	}
-	if err == nil {
-		err = h.commitRequestedNoOp()
-	}
 	if err == nil && m.id == 1 {
 		err = a.stream.RecordContinuity()
+	}
+	if err == nil {
+		err = h.CommitRequests()
 	}
 	if err != nil {
 		return err
@@ -207,6 +207,7 @@ func (a *applier) applyThroughMarker(m *marker, t *Transaction) error {
 
 func (a *applier) completeMarker(m *marker, committed Position) {
 	a.onMarker(m.id, committed)
+	a.history.feed.recordMarker(m.startedAt, committed)
 	families := a.history.GetFamilies()
 	a.session.lag.Store(new(a.backlog.describeLag(families, a.scheduler.Now())))
 	m.progress.Progress = origin.Progress{
@@ -218,6 +219,7 @@ func (a *applier) completeMarker(m *marker, committed Position) {
 		}
 	}
 	slices.Sort(m.progress.suspendedFamilies)
+	a.session.lastMarker.Store(m)
 	close(m.applied)
 }
 
@@ -234,10 +236,14 @@ func (a *applier) commitChanges() error {
 
 // saveBatch commits the batch together with the cursor, and publishes its records.
 func (a *applier) saveBatch() error {
+	if err := a.stream.AwaitReplicated(a.anchor.Sequence); err != nil {
+		return err
+	}
 	if err := a.history.saveChanges(a.batch.changes, a.buildCursor()); err != nil {
 		return err
 	}
 	a.watches.recordChanges(a.batch.changes, a.batch.sources)
+	a.history.feed.offerChanges(a.batch.changes, a.batch.sources)
 	a.batch.setOutcomes()
 	a.batch.reset()
 	return nil

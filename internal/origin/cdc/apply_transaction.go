@@ -1,12 +1,12 @@
 package cdc
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/rowstore"
 )
 
 // applyVisible moves the pending transactions that are visible in seen to the batch, which is empty.
@@ -68,15 +68,15 @@ func (a *applier) applyTransaction(t *Transaction) error {
 		return a.addToBacklog(t, aborted)
 	}
 	families, isLarge, isWriteFound := a.history.GetFamilies(), t.isLarge(), false
-	err = t.scanChanges(aborted, func(change origin.Write) error {
+	err = t.scanWrittenChanges(aborted, func(change origin.Write, write *Write) error {
 		family := families.getFollowed(keyspace.GetFamily(change.Key))
 		if family == nil {
 			return nil // The change precedes the family's next generation.
 		}
-		if t.write != nil && bytes.Equal(change.Key, t.write.Key) {
+		if write != nil {
 			isWriteFound = true
 			a.addChange(t, family, change, a.backlog)
-			a.batch.addWrite(t.write, t.write.getPriorState().Existed)
+			a.batch.addWrite(write, write.getPriorState().Existed)
 			return nil
 		}
 		if !isLarge && family.Mapping.MayRepeatValues() && !a.backlog.hasFamily(family.Name) {
@@ -106,10 +106,13 @@ func (a *applier) addChange(t *Transaction, family *Family, change origin.Write,
 	if family.IsSuspended {
 		change = origin.Write{Key: change.Key, IsInvalidation: true}
 	}
-	source := changeSource{id: t.ID}
+	source := changeSource{id: t.ID, stamp: t.position.Stamp}
 	for _, earlier := range overtaken {
 		earlier.markSuperseded(change.Key)
 		source.overtakenIndex = max(source.overtakenIndex, earlier.firstIndex)
+		if change.IsInvalidation {
+			source.overtakenIDs = append(source.overtakenIDs, earlier.ID)
+		}
 	}
 	if t.position.Sequence > a.anchor.Sequence {
 		a.anchor = t.position
@@ -150,7 +153,10 @@ func (a *applier) applyEmptyWrite(t *Transaction) error {
 
 func (a *applier) isCurrentValue(family *Family, change *origin.Write) (bool, error) {
 	row, err := a.readLatestRow(family, change.Key)
-	return !change.IsInvalidation && row.Kind == change.GetKind() && bytes.Equal(row.Value, change.Value), err
+	if change.IsDelete {
+		return !change.IsInvalidation && row.Kind == keyspace.KindAbsent, err
+	}
+	return !change.IsInvalidation && rowstore.HasValue(&row, change.Value), err
 }
 
 // readLatestRow returns the kind and value of the last change of key in the generation, or a kind of 0.

@@ -29,15 +29,27 @@ func newCommandQueue(scheduler task.Scheduler) *commandQueue {
 
 // runInApplier calls run between two transactions of a stream. An error also ends that stream.
 func (q *commandQueue) runInApplier(ctx context.Context, run func(*applier) error) error {
-	added := &command{run: run, done: make(chan struct{})}
-	q.mutex.Lock()
-	q.commands = append(q.commands, added)
-	q.mutex.Unlock()
-	q.added.Notify()
+	added := q.addCommand(run)
 	if q.scheduler.Wait(task.Forever, added.done, ctx.Done()) == 1 {
 		return ctx.Err()
 	}
 	return added.err
+}
+
+func (q *commandQueue) addCommand(run func(*applier) error) *command {
+	added := &command{run: run, done: make(chan struct{})}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.commands = append(q.commands, added)
+	q.added.Notify()
+	return added
+}
+
+// clearCommands is called once nothing waits for them.
+func (q *commandQueue) clearCommands() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.commands = nil
 }
 
 // runCommand runs the first command, if there is one.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/format/existence"
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
 )
@@ -37,9 +39,10 @@ type Snapshot interface {
 }
 
 // Connector adapts one kind of database. The core calls its methods, and those that take
-// or use a History, from one task at a time. Only EstimateRows is called concurrently.
+// or use a History, from one task at a time. Only EstimateRows and ListStandbysWithoutSlot are called concurrently.
 type Connector interface {
-	// DecodeState restores what the connector saves, and returns the core's part. It is called before the first session, unless nothing was saved.
+	// DecodeState replaces all that the connector knows of the history by what it has saved, and returns the core's part. encoded is nil if nothing was saved.
+	// It is called at each activation, and on an inactive replica as the log advances.
 	DecodeState(encoded []byte) (State, error)
 	// EncodeState returns state together with what the connector saves. The result is committed atomically with the records.
 	EncodeState(state *State) []byte
@@ -47,13 +50,55 @@ type Connector interface {
 	DescribeFamilies() []FamilyDescription
 	// EstimateRows returns about how many of the shard's keys a family has, or 0. It must not block.
 	EstimateRows(family *Family) uint64
-	// OpenSession returns once no query of an earlier session or process can still run (I6). ctx ends with the session.
+	// ListStandbysWithoutSlot returns the database's standbys whose promotion would be a gap. It must not block.
+	ListStandbysWithoutSlot() []string
+	// OpenSession returns once no query of another session can still run, unless that has a later Epoch (I6). It ends no session of a later one.
+	// ctx ends with the session.
 	OpenSession(ctx context.Context, options SessionOptions) (Session, error)
+	// PrepareSession opens on an inactive replica what would make a takeover slow. It reads no row, and disturbs no other replica.
+	// ctx ends with the result, or with the Session that it becomes.
+	PrepareSession(ctx context.Context, options PrepareOptions) (PreparedSession, error)
+}
+
+// PrepareOptions connect a PreparedSession to the core.
+type PrepareOptions struct {
+	// Fail is SessionOptions.Fail.
+	Fail context.CancelCauseFunc
+	// LoadCursor calls DecodeState for the log's latest state, and returns its cursor, which is not zero. It is valid during
+	// PrepareSession. A stream must start at its last result, or later, and the core ends the session when another generation starts.
+	LoadCursor func() (Cursor, error)
+}
+
+// PreparedSession is a Session before its replica's activation.
+type PreparedSession interface {
+	// Advance takes the log's cursor, before which the database may drop its changes. It returns an error if the session
+	// should be replaced, because it could not become one that continues there. It must not block.
+	Advance(cursor Cursor) error
+	// CheckEligible returns nil if the database answers, and the stream is not far behind it. It is called concurrently, and must not block.
+	CheckEligible() error
+	// Activate follows an Advance to the cursor of the History. The result's Resume, first stream and markers come next, but its Close is never called.
+	Activate(options SessionOptions) (Session, error)
+	// Fence follows Activate, and does the waiting of OpenSession. Resume, markers and the stream run meanwhile, but no query or write.
+	Fence() error
+	// Close is Session.Close, whether or not Activate was called.
+	Close()
+}
+
+// Epoch orders the origins of one log. The origin of another log counts as earlier.
+type Epoch struct {
+	LogID  keyspace.LogID
+	Number wire.OriginEpoch
 }
 
 // SessionOptions connect a session to the core.
+//
+// A connection that reads or writes rows is opened, then the epoch is confirmed, and only then is it used. So a successor, which
+// ends the connections of earlier epochs after it has claimed its own, misses none. The core confirms for those that Resume has opened.
 type SessionOptions struct {
 	History *History
+	Epoch   Epoch
+	// ConfirmEpoch returns nil once the origin is known to have held its epoch after the call. Any goroutine may call it.
+	ConfirmEpoch func(ctx context.Context) error
 	// Fail ends the session. Any goroutine may call it.
 	Fail context.CancelCauseFunc
 	// RunInTurn is Origin.RunInTurn.
@@ -107,6 +152,8 @@ type Stream interface {
 	ListAborted(ids []TransactionID) ([]TransactionID, error)
 	// HandleMarker advances the recoveries of families.
 	HandleMarker(marker *AppliedMarker) (MarkerResult, error)
+	// AwaitReplicated precedes the saving of a cursor with this anchor. It may wait until a failover of the database could not lose that commit.
+	AwaitReplicated(anchor Sequence) error
 	// RecordContinuity is called once the session's first marker is saved, which shows that its server continues the history.
 	RecordContinuity() error
 	// SendKeepalive is called every KeepaliveInterval.
@@ -139,6 +186,8 @@ type Mapping interface {
 	HasSameTarget(earlier Mapping) bool
 	// GetKeyPattern describes the keys for an existence filter. It returns false if a cache node could not recognize their misspellings.
 	GetKeyPattern() (existence.KeyPattern, bool)
+	// GetListLimits returns zero unless the family's values are lists, whose rules are in list.go.
+	GetListLimits() ListLimits
 }
 
 // Reader runs one query at a time on the session's server. A query sees each commit that had ended in any earlier Snapshot,
@@ -155,12 +204,21 @@ type Reader interface {
 	SendKeepalive()
 }
 
+// PartitionedReader is a Reader whose errors may have IsPartial set.
+type PartitionedReader interface {
+	// ListUnlockedKeys returns the indexes of those keys whose rows a query can read without waiting for a lock. It reads no row.
+	ListUnlockedKeys(family *Family, keys [][]string) ([]int, error)
+}
+
 // KeyQuery selects rows of one family by key.
 type KeyQuery struct {
 	Family *Family
 	// Keys holds distinct results of Mapping.ParseKey.
 	Keys [][]string
-	// IsRetry is set after a partial lock. The query should then not wait for one.
+	// MaxRowCount is set for a list family, whose Keys differ only from their neighbors. The query visits the lists in the order of Keys, and ends after
+	// so many visits. It visits at most ListLimits.MaxRowCount + 1 rows of one list, and for a list without rows one Write without a Value.
+	MaxRowCount int
+	// IsRetry is set for the keys of ListUnlockedKeys. The query should then need no other lock than theirs, and wait for none.
 	IsRetry bool
 }
 
@@ -192,14 +250,16 @@ func isLocked(err error) bool {
 // Writer is a Session that takes writes.
 type Writer interface {
 	// SendWrites applies each write at most once, in order, after every write of an earlier session, in a transaction that the stream passes
-	// to Transaction.SetWrite. It sets the result fields of each. An error ends the session, and leaves the others unknown. Calls never overlap.
+	// to Transaction.SetWrite. It sets the result fields of each, and passes each that has a Condition to Write.CheckCondition.
+	// Several may share a transaction; see Transaction.BeginBatchStatement. It may set IsPostponed as origin.ExternalBackend describes.
+	// An error ends the session, and leaves the others unknown. Calls never overlap.
 	SendWrites(writes []*Write) error
 }
 
 // Exporter is a Session whose tables can be exported.
 type Exporter interface {
 	// OpenExport connects to server, which is that of host.ExportOptions. Its queries must see every commit through start.
-	// The result outlives the session.
+	// The result outlives the session. The core confirms the epoch before it reads a row, and a session of a later epoch must end its queries.
 	OpenExport(ctx context.Context, server string, start Sequence) (ExportReader, error)
 }
 
@@ -212,8 +272,16 @@ type ExportReader interface {
 	Close()
 }
 
-// TableReader reads one table in key order. A *QueryError of a lock is retried, and ErrSchemaChanged starts the scan again.
+// TableReader reads one table in key order.
 type TableReader interface {
+	PageSource
+	// GetLastKey returns the key columns that the next page follows, or nil. SetLastKey is called only for a list family.
+	GetLastKey() []string
+	SetLastKey(lastKey []string)
+}
+
+// PageSource returns the pages of an export. A *QueryError of a lock is retried, and ErrSchemaChanged starts the scan again.
+type PageSource interface {
 	// CountOverhead returns the most rows that the next query reads beyond its rowCount.
 	CountOverhead(ctx context.Context) (int, error)
 	// ReadPage runs one query of at most rowCount rows. After an error, the next call repeats those rows.

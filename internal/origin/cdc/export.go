@@ -43,10 +43,12 @@ type exporter struct {
 func (b *Backend) Export(ctx context.Context, options host.ExportOptions) (offset keyspace.Offset, err error) {
 	b.history.exportCount.Add(1)
 	defer b.history.exportCount.Add(-1)
+	ctx, cancel := b.limitToActivation(ctx)
+	defer cancel(nil)
 	e := &exporter{backend: b, scheduler: b.history.scheduler, options: options, families: Families{}, scans: map[*Family]*tableScan{}}
 	e.limiter = b.server.host.NewExportLimiter(cmp.Or(options.RowsPerSecond, defaultExportRate))
 	_, err = b.sessions.awaitSession()
-	if err := cmp.Or(err, b.GetFamilies().CheckReadable()); err != nil {
+	if err := cmp.Or(context.Cause(ctx), err, b.GetFamilies().CheckReadable()); err != nil {
 		return offset, fmt.Errorf("%w: %w", host.ErrUnavailable, err)
 	}
 	if e.scanned, err = b.scratch.openScratch(exportMemTableBytes); err != nil {
@@ -70,16 +72,9 @@ func (b *Backend) Export(ctx context.Context, options host.ExportOptions) (offse
 // scanKeys visits each key of partition that has a version, once.
 func (e *exporter) scanKeys(partition keyspace.Partition, visit func(key []byte, row origin.Row, isPreloaded bool) error) error {
 	first, last := e.options.PartitionCount.GetSlotRange(partition)
-	err := e.view.ScanRows(first, last, func(key []byte, row origin.Row) error {
-		if family := e.families[string(keyspace.GetFamily(key))]; family == nil || !family.generation.hasRow(&row) {
-			return nil
-		}
-		return visit(key, row, e.options.Preload > 0)
-	})
-	if err != nil {
-		return err
-	}
-	return e.scanned.scanChanges(first, last, nil, func(change *taggedChange) error {
+	// restored holds the keys whose scanned values have the digests of their rows.
+	restored := map[string]bool{}
+	err := e.scanned.scanChanges(first, last, nil, func(change *taggedChange) error {
 		state := change.buildWrite()
 		family := e.families[string(keyspace.GetFamily(state.Key))]
 		scan := e.scans[family]
@@ -87,11 +82,24 @@ func (e *exporter) scanKeys(partition keyspace.Partition, visit func(key []byte,
 			return nil
 		}
 		if row, err := e.view.ReadRow(state.Key); err != nil || family.generation.hasRow(&row) {
-			return err
+			if err != nil || !rowstore.HasDigest(&row) || state.GetKind() != keyspace.KindValue || !rowstore.HasValue(&row, state.Value) {
+				return err
+			}
+			restored[string(state.Key)], row.Kind, row.Value = true, keyspace.KindValue, state.Value
+			return visit(state.Key, row, e.options.Preload > 0)
 		}
 		// A scanned row lacks its value only if that is too large, so a second read is useless.
 		isPreloaded := !state.IsInvalidation && change.tag-scan.firstIndex < e.options.CountPreloaded(scan.rowCount)
 		return visit(state.Key, family.generation.buildBaseRow(&state), isPreloaded)
+	})
+	if err != nil {
+		return err
+	}
+	return e.view.ScanRows(first, last, func(key []byte, row origin.Row) error {
+		if family := e.families[string(keyspace.GetFamily(key))]; family == nil || !family.generation.hasRow(&row) || restored[string(key)] {
+			return nil
+		}
+		return visit(key, row, e.options.Preload > 0)
 	})
 }
 

@@ -72,7 +72,7 @@ func (e *exporter) awaitUnscannedFamilies(ctx context.Context) (Families, error)
 
 // scanFamilies adds to e.families those whose tables kept their definitions during the scan.
 func (e *exporter) scanFamilies(ctx context.Context, families Families) error {
-	s, err := e.backend.sessions.awaitSession()
+	s, err := e.backend.sessions.awaitConfirmedSession()
 	if err != nil {
 		return fmt.Errorf("%w: %w", host.ErrUnavailable, err)
 	}
@@ -85,6 +85,9 @@ func (e *exporter) scanFamilies(ctx context.Context, families Families) error {
 		return err
 	}
 	defer reader.Close()
+	if err := e.backend.server.confirmEpoch(ctx); err != nil {
+		return err
+	}
 	for _, name := range families.listNames() {
 		// A changed definition is a gap that the origin is about to see.
 		family := families[name]
@@ -123,7 +126,11 @@ func (v Families) getStart() (start Sequence) {
 }
 
 // scanTable reads the family's rows, a page at a time.
-func (e *exporter) scanTable(ctx context.Context, pages TableReader, family *Family) error {
+func (e *exporter) scanTable(ctx context.Context, rows TableReader, family *Family) error {
+	pages := PageSource(rows)
+	if family.isList() {
+		pages = &listTableReader{rows: rows, family: family, permits: e.backend.Permits}
+	}
 	scan := &tableScan{firstIndex: e.rowCount}
 	e.scans[family] = scan
 	for overhead := 0; ; {
@@ -168,7 +175,7 @@ func (e *exporter) awaitPagePermits(ctx context.Context, overhead int) (permitCo
 }
 
 // scanPage stores the rows of the next page.
-func (e *exporter) scanPage(ctx context.Context, pages TableReader, pageRows int) (isLast bool, _ error) {
+func (e *exporter) scanPage(ctx context.Context, pages PageSource, pageRows int) (isLast bool, _ error) {
 	var changes []taggedChange
 	var storeErr error
 	byteCount := 0

@@ -55,7 +55,7 @@ func (u *undecodedEntries) flushKeys(ctx context.Context) error {
 	return nil
 }
 
-// readFirstKeys reads as many keys as it gets permits for. A result has no error other than ErrRowChanged.
+// readFirstKeys reads as many keys as it gets permits for. A result has no error other than ErrRowChanged and ErrListTooLarge.
 func (u *undecodedEntries) readFirstKeys(ctx context.Context) ([]origin.ReadResult, error) {
 	scheduler := u.exporter.scheduler
 	for deadline := scheduler.Now().Add(exportEvidenceTimeout); ; {
@@ -66,7 +66,7 @@ func (u *undecodedEntries) readFirstKeys(ctx context.Context) ([]origin.ReadResu
 		results := u.exporter.backend.ReadRows(u.keys[:keyCount], skipReservation)
 		returnPermits()
 		for index, result := range results {
-			if result.Err != nil && !errors.Is(result.Err, ErrRowChanged) {
+			if result.Err != nil && !errors.Is(result.Err, ErrRowChanged) && !errors.Is(result.Err, ErrListTooLarge) {
 				err = fmt.Errorf("%w: read %q: %w", host.ErrUnavailable, u.keys[index], result.Err)
 			}
 		}

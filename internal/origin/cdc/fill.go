@@ -21,6 +21,7 @@ type fill struct {
 	query keyRead
 	// queriedIndex is that of the key's row in the store before the query, or 0.
 	queriedIndex keyspace.Index
+	isQueried    bool
 	watch        *keyWatch
 }
 
@@ -49,6 +50,7 @@ func (r *filler) ReadRows(keys [][]byte, reserve origin.ReserveFunc) []origin.Re
 	}
 	for _, f := range fills {
 		r.watches.removeWatch(f.watch)
+		f.result.RowCount = f.query.rowCount
 	}
 	return results
 }
@@ -59,7 +61,7 @@ func (r *filler) attemptFills(s *session, fills []*fill, reserve origin.ReserveF
 	for _, f := range fills {
 		f.query = keyRead{reserve: reserve, deadline: deadline, state: origin.Write{Key: f.key, IsDelete: true}}
 		needsQuery, err := r.prepareFill(f, families)
-		f.query.err = err
+		f.query.err, f.isQueried = err, needsQuery
 		if needsQuery {
 			queries = append(queries, &f.query)
 		}
@@ -111,7 +113,7 @@ func (r *filler) prepareFill(f *fill, families Families) (needsQuery bool, err e
 	}
 	row, err := r.history.readChangedRow(f.query.family, f.key)
 	f.queriedIndex = row.Index
-	return err == nil && (row.Kind == 0 || row.Kind == keyspace.KindInvalidated), err
+	return err == nil && (row.Kind == 0 || row.Kind == keyspace.KindInvalidated || r.history.store.MayDropValue(&row)), err
 }
 
 func (r *filler) completeFill(f *fill) (origin.Row, error) {
@@ -135,6 +137,8 @@ func (r *filler) completeFill(f *fill) (origin.Row, error) {
 		return row, nil
 	case row.Index != f.queriedIndex:
 		return r.buildQueriedRow(f)
+	case !f.isQueried:
+		return origin.Row{}, ErrRowChanged // The store has reached its limit, and dropped the value meanwhile.
 	default:
 		row.Kind, row.Value = queried.GetKind(), queried.Value
 		return row, nil

@@ -28,7 +28,7 @@ func TestSnapshotSelectsTheVersionOfAWatchedKey(t *testing.T) {
 		{"the second overtook a large transaction that may be visible", listedSnapshot{10}, 7, 0},
 		{"the first overtook it too", listedSnapshot{10}, 6, 6},
 	} {
-		watch := &keyWatch{changes: []watchedChange{{changeSource{id: 10}, 6}, {changeSource{11, test.overtaken}, 8}}}
+		watch := &keyWatch{changes: []watchedChange{{changeSource{id: 10}, 6}, {changeSource{id: 11, overtakenIndex: test.overtaken}, 8}}}
 		index, isFound := new(keyWatches).findVisibleIndex(watch, initialIndex, test.seen)
 		if isFound != (test.expectedIndex != 0) || isFound && index != test.expectedIndex {
 			t.Errorf("%s: index is %d and isFound is %t, expected index %d, or 0 for none", test.name, index, isFound, test.expectedIndex)

@@ -28,7 +28,7 @@ func (h *History) ReportGaps(gaps []Gap) error {
 	var discarded []string
 	for _, gap := range gaps {
 		t := h.findTracker(gap.Family)
-		if t.mayBeCached() && (h.hasBeenReadable || h.store.GetCommitted() > 0) {
+		if t.mayBeCached() && (h.hasBeenReadable || h.hasEarlierRecords()) {
 			discarded = append(discarded, t.name)
 		}
 		if t.status == statusReadable {

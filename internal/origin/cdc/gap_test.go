@@ -21,6 +21,21 @@ func TestGenerationStartsOnlyAtAMarkerAfterItsGap(t *testing.T) {
 	}
 }
 
+// The backlog's changes may precede some that the gap dropped.
+func TestGenerationWaitsForTheBacklogOfItsFamily(t *testing.T) {
+	h, markers := &History{trackers: []*familyTracker{{name: "body", status: statusDiscarded}, {name: "title", status: statusDiscarded}}}, newMarkerQueue(task.System{})
+	h.requestRecoveryMarkers(markers)
+	large := &largeTransaction{Transaction: new(Transaction)}
+	large.AddFamily("body")
+	m := &AppliedMarker{ID: markers.takeNext().id, history: h, backlog: backlog{large}}
+	if m.StartGeneration("body") || !m.StartGeneration("title") {
+		t.Fatal("StartGeneration started body or refused title, expected only the family with a backlog to wait")
+	}
+	if m.backlog = nil; !m.StartGeneration("body") {
+		t.Fatal("StartGeneration = false after the backlog has ended, expected true")
+	}
+}
+
 // The family is readable again, so only its epoch shows that the query preceded a gap.
 func TestFillFailsAfterAGapAndARecovery(t *testing.T) {
 	a, _ := newTestApplier(t)

@@ -16,55 +16,68 @@ import (
 // History is what the origin has recorded of the database: the cursor, and the generation of each family. Every commit of the store
 // passes through it. A connector may use it only during the calls that the Connector interface names, except where a method says otherwise.
 type History struct {
-	scheduler task.Scheduler
-	logger    *slog.Logger
-	connector Connector
-	store     *rowstore.Store
-	server    *server
-	metrics   *Metrics
+	scheduler   task.Scheduler
+	logger      *slog.Logger
+	connector   Connector
+	store       *rowstore.Store
+	server      *server
+	metrics     *Metrics
+	hasReplicas bool
+	feed        changeFeed
 
 	savedCursor     Cursor
 	savedAt         time.Time
 	discardIndex    keyspace.Index
 	hasBeenReadable bool
+	// isNew is set if the store had no state at the activation.
+	isNew           bool
 	usedPermitCount int
 	trackers        []*familyTracker
 	lastEpoch       uint64
 	// deleteCount counts the deletes that the process has applied.
 	deleteCount uint64
 
-	families atomic.Pointer[Families]
-	// confirmed is the start of savedCursor.
-	confirmed atomic.Uint64
+	families  atomic.Pointer[Families]
+	confirmed confirmedCursor
+	metadata  metadataTracker
 	// onRequestedNoOp is set from RequestNoOp until the next marker or attempt at a session.
 	onRequestedNoOp atomic.Pointer[func()]
 	// exportCount counts the exports in progress.
 	exportCount atomic.Int32
 }
 
-// loadHistory also returns the number of permits that the previous process may have left in use.
-func loadHistory(store *rowstore.Store, server *server, metrics *Metrics, options *Options) (_ *History, usedPermitCount int, _ error) {
-	state := State{UsedPermitCount: AllPermits}
-	encoded, err := store.LoadState()
-	if err == nil && encoded != nil {
-		state, err = options.Connector.DecodeState(encoded)
-	}
+func newHistory(store *rowstore.Store, server *server, metrics *Metrics, options *Options) *History {
+	h := &History{scheduler: options.Scheduler, logger: options.Logger, connector: options.Connector, store: store, server: server, metrics: metrics, hasReplicas: options.HasStandbys()}
+	h.families.Store(&Families{})
+	return h
+}
+
+// loadState continues the history from the store's state, which another replica may have committed.
+func (h *History) loadState() (State, error) {
+	encoded, err := h.store.LoadState()
 	if err != nil {
-		return nil, 0, fmt.Errorf("load the position in the changes of %s: %w", options.DatabaseName, err)
+		return State{}, err
 	}
-	h := &History{
-		scheduler: options.Scheduler, logger: options.Logger, connector: options.Connector, store: store, server: server, metrics: metrics,
-		savedCursor: state.Cursor, discardIndex: state.DiscardIndex, hasBeenReadable: state.HasBeenReadable, usedPermitCount: AllPermits,
+	state, err := h.connector.DecodeState(encoded)
+	if err != nil {
+		return state, err
 	}
+	if h.isNew = encoded == nil; h.isNew {
+		state.UsedPermitCount = AllPermits
+	}
+	h.savedCursor, h.discardIndex, h.hasBeenReadable, h.usedPermitCount = state.Cursor, state.DiscardIndex, state.HasBeenReadable, AllPermits
+	h.confirmed.reset()
+	h.trackers = nil
 	for _, saved := range state.Families {
-		t := &familyTracker{name: saved.Name, generation: saved.Generation, horizon: saved.Horizon}
+		h.lastEpoch++ // No request of an earlier activation may complete.
+		t := &familyTracker{name: saved.Name, epoch: h.lastEpoch, generation: saved.Generation, horizon: saved.Horizon}
 		if saved.IsReadable {
 			t.status = statusReadable
 		}
 		h.trackers = append(h.trackers, t)
 	}
 	h.PublishFamilies()
-	return h, state.UsedPermitCount, nil
+	return state, nil
 }
 
 // GetCursor returns the saved cursor, from which the next stream starts.
@@ -73,8 +86,8 @@ func (h *History) GetCursor() Cursor { return h.savedCursor }
 // ReplaceCursor makes the next stream start at cursor. It is for an origin in which no family has a generation.
 func (h *History) ReplaceCursor(cursor Cursor) { h.savedCursor = cursor }
 
-// GetConfirmedSequence returns the first commit that any later stream can need, or 0. Any goroutine may call it.
-func (h *History) GetConfirmedSequence() Sequence { return Sequence(h.confirmed.Load()) }
+// GetConfirmedSequence returns the first commit that any later stream of any replica can need, or 0. Any goroutine may call it.
+func (h *History) GetConfirmedSequence() Sequence { return Sequence(h.confirmed.start.Load()) }
 
 // GetFamilies returns the published families. Any goroutine may call it.
 func (h *History) GetFamilies() Families { return *h.families.Load() }
@@ -84,6 +97,12 @@ func (h *History) LoadFamilies() *Families { return h.families.Load() }
 
 // HasBeenReadable reports whether the origin may have returned any version.
 func (h *History) HasBeenReadable() bool { return h.hasBeenReadable }
+
+// hasEarlierRecords omits the no-op records of a new fleet's replicas. No query runs until the log has a state.
+func (h *History) hasEarlierRecords() bool {
+	committed := uint64(h.store.GetCommitted())
+	return committed > 0 && (!h.hasReplicas || !h.isNew || committed > h.store.CountLeadingNoOps())
+}
 
 func (h *History) findTracker(name string) *familyTracker {
 	index := slices.IndexFunc(h.trackers, func(t *familyTracker) bool { return t.name == name })
@@ -147,10 +166,8 @@ func (h *History) publishCommit(batches []origin.Batch, err error) error {
 		return fmt.Errorf("%w: %w", ErrStore, err)
 	}
 	h.savedAt = h.scheduler.Now()
-	h.confirmed.Store(uint64(h.savedCursor.GetStart()))
-	if len(batches) > 0 {
-		h.server.publishCommit(batches, nil)
-	}
+	sequenced := h.server.publishCommit(batches, nil)
+	h.confirmed.recordCommit(savedStart{h.store.GetCommitted(), h.savedCursor.GetStart()}, sequenced)
 	return nil
 }
 
@@ -166,9 +183,10 @@ func (h *History) commitNoOp(onPublish func()) error {
 	return nil
 }
 
-func (h *History) commitRequestedNoOp() error {
+// CommitRequests commits what waits for no change: a requested no-op record, and changed metadata. The core calls it at each marker.
+func (h *History) CommitRequests() error {
 	if onPublish := h.onRequestedNoOp.Swap(nil); onPublish != nil {
 		return h.commitNoOp(*onPublish)
 	}
-	return nil
+	return h.commitMetadata()
 }

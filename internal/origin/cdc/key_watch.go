@@ -11,9 +11,19 @@ import (
 // changeSource says where a change is from.
 type changeSource struct {
 	id TransactionID
+	// stamp is that of its commit.
+	stamp int64
 	// overtakenIndex is the highest firstIndex of the backlog's transactions that the change overtook, or 0.
 	// A query may have seen their change of the key, which then gets no record.
 	overtakenIndex keyspace.Index
+	// overtakenIDs lists those transactions if the change is a plain invalidation. Its record stands for their changes too. It can be from
+	// another row than those, such as a list's sibling or one outside a partial index, so a query may have seen it without them.
+	overtakenIDs []TransactionID
+}
+
+// isShownBy reports whether seen shows all that the change's record stands for.
+func (s *changeSource) isShownBy(seen Snapshot) bool {
+	return seen.HasEnded(s.id) && !slices.ContainsFunc(s.overtakenIDs, func(id TransactionID) bool { return !seen.HasEnded(id) })
 }
 
 type watchedChange struct {
@@ -73,10 +83,10 @@ func (w *keyWatches) findVisibleIndex(watch *keyWatch, initialIndex keyspace.Ind
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	index, later := initialIndex, watch.changes
-	for ; len(later) > 0 && seen.HasEnded(later[0].id); later = later[1:] {
+	for ; len(later) > 0 && later[0].isShownBy(seen); later = later[1:] {
 		index = max(index, later[0].index)
 	}
-	// The delete of an absent key holds no row lock, so it can become visible out of order.
+	// The invalidations from different rows, and the delete of an absent key, share no row lock, so they can become visible out of order.
 	return index, !slices.ContainsFunc(later, func(change watchedChange) bool { return seen.HasEnded(change.id) || change.overtakenIndex > index })
 }
 
@@ -84,7 +94,7 @@ func (w *keyWatches) findVisibleIndex(watch *keyWatch, initialIndex keyspace.Ind
 func (w *keyWatches) areRecordsVisible(watch *keyWatch, seen Snapshot) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return seen != nil && !watch.isRemoved && !slices.ContainsFunc(watch.changes, func(change watchedChange) bool { return !seen.HasEnded(change.id) })
+	return seen != nil && !watch.isRemoved && !slices.ContainsFunc(watch.changes, func(change watchedChange) bool { return !change.isShownBy(seen) })
 }
 
 // markAbsent is called once the key is known to be absent whenever it has no row in the generation of family.

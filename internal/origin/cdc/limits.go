@@ -26,12 +26,14 @@ type Limits struct {
 	PruneInterval time.Duration
 	// A family is pruned once it has more tombstones than MinTombstoneCount, and than its table has rows.
 	MinTombstoneCount uint64
+	// MaxValueBytes is the size of the store's rows from which it keeps digests instead of values.
+	MaxValueBytes uint64
 }
 
 // DefaultLimits are those of production.
 var DefaultLimits = Limits{
 	SpillBytes: MaxTransactionBytes, BacklogWindowBytes: 2 << 20, BacklogStepChanges: maxBatchChanges,
-	PruneInterval: 10 * time.Minute, MinTombstoneCount: 1_000_000,
+	PruneInterval: 10 * time.Minute, MinTombstoneCount: 1_000_000, MaxValueBytes: 1 << 30,
 }
 
 type limitHolder = atomic.Pointer[Limits]
@@ -40,5 +42,10 @@ type limitHolder = atomic.Pointer[Limits]
 func (b *Backend) ChangeLimits(change func(*Limits)) {
 	limits := *b.limits.Load()
 	change(&limits)
+	b.setLimits(limits)
+}
+
+func (b *Backend) setLimits(limits Limits) {
 	b.limits.Store(&limits)
+	b.LimitValues(limits.MaxValueBytes)
 }

@@ -27,7 +27,8 @@ const (
 
 // marker is one call of Session.EmitMarker. The callers that wait for one share it.
 type marker struct {
-	id uint64
+	id        uint64
+	startedAt time.Time
 	// committed is closed once seen is set, and applied once progress is.
 	committed, applied chan struct{}
 	seen               Snapshot
@@ -54,6 +55,8 @@ type markerQueue struct {
 	demand    task.Notifier
 	// receivedID is that of the last marker that a stream has sent.
 	receivedID atomic.Uint64
+	// statementStartedAt is nil unless the database has yet to answer a marker or a check of its connection.
+	statementStartedAt atomic.Pointer[time.Time]
 
 	mutex       sync.Mutex // guards the fields below
 	next        *marker
@@ -96,6 +99,7 @@ func (q *markerQueue) takeNext() *marker {
 	}
 	q.takenAt = now
 	taken := q.next
+	taken.startedAt = now
 	q.outstanding = append(q.outstanding, taken)
 	q.next = newMarker(taken.id + 1)
 	return taken
@@ -121,9 +125,11 @@ func (q *markerQueue) takeReceived(id uint64) (*marker, error) {
 func (q *markerQueue) emitMarkers(ctx context.Context, source Session) error {
 	for {
 		startedAt := q.scheduler.Now()
+		q.statementStartedAt.Store(&startedAt)
 		if err := q.emitNextMarker(source); err != nil {
 			return fmt.Errorf("commit a marker: %w", err)
 		}
+		q.statementStartedAt.Store(nil)
 		if err := task.Sleep(ctx, q.scheduler, MarkerInterval-q.scheduler.Now().Sub(startedAt)); err != nil {
 			return err
 		}
@@ -131,6 +137,13 @@ func (q *markerQueue) emitMarkers(ctx context.Context, source Session) error {
 			return nil
 		}
 	}
+}
+
+func (q *markerQueue) getStatementAge() time.Duration {
+	if startedAt := q.statementStartedAt.Load(); startedAt != nil {
+		return q.scheduler.Now().Sub(*startedAt)
+	}
+	return 0
 }
 
 func (q *markerQueue) emitNextMarker(source Session) (err error) {

@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin"
@@ -27,7 +28,7 @@ import (
 
 // Options configure Start.
 type Options struct {
-	// Options configure the server. Start sets CountKeys and ScanSource.
+	// Options configure the server. Start sets CountKeys, ListStandbysWithoutSlot and ScanSource.
 	host.Options
 	Scheduler task.Scheduler
 	Connector Connector
@@ -40,10 +41,8 @@ type Options struct {
 // Origin is a running origin.
 type Origin struct {
 	*host.Host
-	backend   *Backend
-	scheduler task.Scheduler
-	stop      context.CancelFunc
-	tasks     task.Group
+	backend *Backend
+	stop    context.CancelFunc
 }
 
 // Backend implements origin.ExternalBackend and scanner.Source.
@@ -61,6 +60,11 @@ type Backend struct {
 	limits   *limitHolder
 	scratch  *scratchDirectory
 	commands *commandQueue
+	preparer *preparer
+	// ctx ends with the origin.
+	ctx context.Context
+	// activation is nil on an inactive replica.
+	activation atomic.Pointer[activation]
 }
 
 var _ origin.ExternalBackend = (*Backend)(nil)
@@ -68,42 +72,37 @@ var _ origin.ExternalBackend = (*Backend)(nil)
 // Start starts the server in env, and keeps connecting to the database until ctx ends or Close is called.
 // It is called outside the turns, and it closes store if it fails.
 func Start(ctx context.Context, env rpc.Env, store *rowstore.Store, options Options) (*Origin, error) {
-	b, err := newBackend(env, store, &options)
+	b := newBackend(env, store, &options)
+	o := &Origin{backend: b}
+	b.ctx, o.stop = context.WithCancel(ctx)
+	err := options.FS.RemoveAll(b.scratch.path)
+	if err == nil && !options.HasStandbys() {
+		err = b.Activate(0) // Its tasks wait for the log.
+	}
 	if err != nil {
+		o.stop()
 		return nil, errors.Join(err, store.Close())
 	}
-	options.CountKeys, options.ScanSource = b.CountKeys, b
-	if b.server.host, err = host.Start(env, options.Options, store, b, b.Export); err != nil {
+	options.CountKeys, options.ScanSource, options.ListStandbysWithoutSlot = b.CountKeys, b, options.Connector.ListStandbysWithoutSlot
+	if o.Host, err = host.Start(env, options.Options, store, b, b.Export); err != nil {
+		o.stop()
 		return nil, err
 	}
-	o := &Origin{Host: b.server.host, backend: b, scheduler: options.Scheduler}
-	ctx, o.stop = context.WithCancel(ctx)
-	o.tasks.Go(o.scheduler, func() error {
-		b.NewPruner().runPasses(ctx)
-		return nil
-	})
-	o.tasks.Go(o.scheduler, func() error {
-		if err := b.sessions.runSessions(ctx); errors.Is(err, ErrStore) {
-			env.Do(func() { o.Fail(err) })
-		} else if err := b.sessions.saveUsedPermits(); err != nil {
-			options.Logger.Warn("cannot record the clean shutdown; the next start delays its first queries by a second", "error", err)
-		}
-		return nil
-	})
+	b.server.host = o.Host
+	close(b.server.started)
 	return o, nil
 }
 
-func newBackend(env rpc.Env, store *rowstore.Store, options *Options) (_ *Backend, err error) {
+func newBackend(env rpc.Env, store *rowstore.Store, options *Options) *Backend {
 	scheduler, watches := options.Scheduler, new(keyWatches)
 	b := &Backend{
-		Store: store, Permits: &PermitGate{scheduler: scheduler}, Metrics: newMetrics(options), server: &server{env: env, scheduler: scheduler},
+		Store: store, Permits: &PermitGate{scheduler: scheduler}, Metrics: newMetrics(options),
+		server: &server{env: env, scheduler: scheduler, started: make(chan struct{})}, preparer: &preparer{Options: options},
 		limits: new(limitHolder), commands: newCommandQueue(scheduler),
 		scratch: &scratchDirectory{fs: options.FS, path: options.FS.PathJoin(options.Directory, "scratch"), logger: options.Logger},
 	}
-	b.limits.Store(new(cmp.Or(options.Limits, DefaultLimits)))
-	if b.history, b.Permits.usedCount, err = loadHistory(store, b.server, b.Metrics, options); err != nil {
-		return nil, err
-	}
+	b.setLimits(cmp.Or(options.Limits, DefaultLimits))
+	b.history = newHistory(store, b.server, b.Metrics, options)
 	b.sessions = &sessionRunner{
 		Options: options, history: b.history, server: b.server, limits: b.limits, scratch: b.scratch, commands: b.commands, watches: watches,
 		queries: newQueryRunner(scheduler, b.Permits, b.Metrics),
@@ -111,7 +110,8 @@ func newBackend(env rpc.Env, store *rowstore.Store, options *Options) (_ *Backen
 	b.filler = &filler{scheduler: scheduler, history: b.history, sessions: b.sessions, watches: watches}
 	b.pageScanner = &pageScanner{connector: options.Connector, history: b.history, sessions: b.sessions}
 	b.writeSender = &writeSender{history: b.history, sessions: b.sessions, watches: watches}
-	return b, options.FS.RemoveAll(b.scratch.path)
+	b.sessions.failure.Store(&origin.ErrStandby)
+	return b
 }
 
 // RunInTurn runs callback as a turn of the origin's server, and returns after it.
@@ -123,7 +123,9 @@ func (o *Origin) GetBackend() *Backend { return o.backend }
 // Close disconnects from the database and closes the store. It is called after env has stopped.
 func (o *Origin) Close() error {
 	o.stop()
-	return errors.Join(o.tasks.Wait(o.scheduler), o.Host.Close())
+	o.backend.Deactivate()
+	o.backend.preparer.stopPreparing().close(ErrDisconnected)
+	return o.Host.Close()
 }
 
 // GetFamilies returns the published state of each family.

@@ -24,6 +24,8 @@ type PermitGate struct {
 	// exportCount is the part of usedCount that belongs to a running query of an export, which outlives the sessions.
 	exportCount int
 	releases    []permitRelease
+	// isSuspended is set while the log may have a count of the permits in use.
+	isSuspended bool
 }
 
 type permitRelease struct {
@@ -35,6 +37,28 @@ func (g *PermitGate) setBudget(budget int) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.budget = budget
+}
+
+// resetUsedCount is called at an activation, with the permits that the predecessor may have left in use. It suspends queries.
+func (g *PermitGate) resetUsedCount(usedCount int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.usedCount, g.releases, g.isSuspended = usedCount, nil, true
+}
+
+// suspendQueries grants no permit until resumeQueries. It returns the permits that are not reusable yet.
+func (g *PermitGate) suspendQueries() int {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.expireReleases()
+	g.isSuspended = true
+	return g.usedCount
+}
+
+func (g *PermitGate) resumeQueries() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isSuspended = false
 }
 
 // isWithinBudget takes into account that without a session, the permits in use are not those of running queries.
@@ -81,7 +105,9 @@ func (g *PermitGate) TakePermits(count int) int {
 }
 
 func (g *PermitGate) takePermitsLocked(count int) int {
-	g.expireReleases()
+	if g.expireReleases(); g.isSuspended {
+		return 0
+	}
 	count = max(min(count, g.budget-g.usedCount), 0)
 	g.usedCount += count
 	return count
@@ -92,6 +118,13 @@ func (g *PermitGate) ReleasePermits(count int) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.releases = append(g.releases, permitRelease{reusableAt: g.scheduler.Now().Add(wire.BudgetWindow), count: count})
+}
+
+// returnUnusedPermits takes permits for which the database has read nothing. They are reusable at once.
+func (g *PermitGate) returnUnusedPermits(count int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.usedCount -= count
 }
 
 // takeExportPermits is TakePermits for the one query of an export.

@@ -168,7 +168,11 @@ func (p *Pruner) pruneRows(keys [][]byte, endIndex keyspace.Index) error {
 	if err != nil {
 		return err
 	}
-	return store.RemoveRows(pruned)
+	batches, err := store.RemoveRows(pruned)
+	if err == nil && len(batches) > 0 {
+		p.history.server.publishCommit(batches, nil)
+	}
+	return err
 }
 
 // getFirstBacklogIndex returns the lowest firstIndex of the backlog, also of what a new stream has yet to repeat, or else the next index.

@@ -31,6 +31,8 @@ type keyRead struct {
 	state origin.Write
 	// snapshot is that of the query, or nil.
 	snapshot Snapshot
+	// rowCount is the number of permits that the queries of a list have used.
+	rowCount int
 	err      error
 }
 
@@ -40,10 +42,11 @@ func failReads(reads []*keyRead, cause error) {
 	}
 }
 
-// queryRequest holds the keys, or the page, that one caller needs from the database.
+// queryRequest holds the keys, the page or the sample that one caller needs from the database.
 type queryRequest struct {
-	reads []*keyRead
-	page  *pageRead
+	reads  []*keyRead
+	page   *pageRead
+	sample *keySampleQuery
 	// done is closed once each read has a result or an error.
 	done chan struct{}
 }
@@ -89,13 +92,13 @@ func (q *queryQueue) removeRequest(request *queryRequest) (isFound bool) {
 	return index >= 0
 }
 
-// takeRequests returns one request for a page, or the requests for keys that share the next queries.
+// takeRequests returns one request for a page or a sample, or the requests for keys that share the next queries.
 func (q *queryQueue) takeRequests() []*queryRequest {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	count := min(len(q.requests), 1)
-	if count > 0 && q.requests[0].page == nil {
-		for keyCount := len(q.requests[0].reads); keyCount < MaxQueryKeys && count < len(q.requests) && q.requests[count].page == nil; count++ {
+	if count > 0 && q.requests[0].reads != nil {
+		for keyCount := len(q.requests[0].reads); keyCount < MaxQueryKeys && count < len(q.requests) && q.requests[count].reads != nil; count++ {
 			keyCount += len(q.requests[count].reads)
 		}
 	}

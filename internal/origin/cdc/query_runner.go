@@ -5,35 +5,26 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/scanner"
 	"example.com/lodestar/internal/task"
 )
 
-// These bound the queries of retryLockedReads, for which other families wait.
-const (
-	singleQueriesPerSecond = 100
-	singleQueryBurst       = 20
-)
-
 // queryRunner runs every query of fills and scans, within the permits (I6).
 type queryRunner struct {
-	scheduler     task.Scheduler
-	permits       *PermitGate
-	metrics       *Metrics
-	failures      *FamilyFailures
-	singleQueries *rate.Limiter
+	scheduler task.Scheduler
+	permits   *PermitGate
+	metrics   *Metrics
+	failures  *FamilyFailures
+	// isAccumulating is set while awaitListPermits keeps permits.
+	isAccumulating atomic.Bool
 }
 
 func newQueryRunner(scheduler task.Scheduler, permits *PermitGate, metrics *Metrics) *queryRunner {
-	return &queryRunner{
-		scheduler: scheduler, permits: permits, metrics: metrics, failures: NewFamilyFailures(scheduler),
-		singleQueries: rate.NewLimiter(singleQueriesPerSecond, singleQueryBurst),
-	}
+	return &queryRunner{scheduler: scheduler, permits: permits, metrics: metrics, failures: NewFamilyFailures(scheduler)}
 }
 
 // serveQueries answers requests on one connection, until the session's ctx ends or the connection is unusable.
@@ -57,6 +48,8 @@ func (r *queryRunner) answerRequests(ctx context.Context, reader Reader, request
 		if err = r.answerPage(ctx, reader, page); err != nil {
 			page.err, err = ErrDisconnected, fmt.Errorf("scan %s: %w", page.family.Mapping.GetTableName(), err)
 		}
+	} else if len(requests) == 1 && requests[0].sample != nil {
+		err = r.answerKeySample(ctx, reader, requests[0].sample)
 	} else if err = r.answerFamilies(ctx, reader, requests); err != nil {
 		err = fmt.Errorf("read rows: %w", err)
 	}
@@ -95,6 +88,9 @@ func (r *queryRunner) answerFamilies(ctx context.Context, reader Reader, request
 
 // answerReads queries keys of one family.
 func (r *queryRunner) answerReads(ctx context.Context, reader Reader, reads []*keyRead, isRetry bool) error {
+	if reads[0].family.isList() {
+		return r.answerListReads(ctx, reader, reads, isRetry)
+	}
 	for len(reads) > 0 {
 		count, err := r.awaitPermits(ctx, min(len(reads), MaxQueryKeys), reads[0].deadline)
 		if err != nil {
@@ -129,18 +125,29 @@ func splitError(err error) (*QueryError, error) {
 	return nil, err
 }
 
-// retryLockedReads queries singly the keys that a partial lock has failed, because their own rows may be unlocked. Each takes a new permit.
+// retryLockedReads queries the keys that a partial lock has failed, if their own rows are unlocked. Each takes a new permit.
 func (r *queryRunner) retryLockedReads(ctx context.Context, reader Reader, reads []*keyRead) error {
-	for index, read := range reads {
-		if failure, _ := splitError(read.err); failure == nil || !failure.IsPartial || !r.singleQueries.AllowN(r.scheduler.Now(), 1) {
-			continue
-		}
-		read.state, read.err = origin.Write{Key: read.state.Key, IsDelete: true}, nil
-		if err := r.answerReads(ctx, reader, reads[index:index+1], true); err != nil {
-			return err
+	var failed []*keyRead
+	var keys [][]string
+	for _, read := range reads {
+		if failure, _ := splitError(read.err); failure != nil && failure.IsPartial {
+			failed, keys = append(failed, read), append(keys, read.texts)
 		}
 	}
-	return nil
+	if len(failed) == 0 {
+		return nil
+	}
+	indexes, err := reader.(PartitionedReader).ListUnlockedKeys(failed[0].family, keys)
+	if err != nil || len(indexes) == 0 {
+		_, err = splitError(err) // After a failed statement, the reads keep their errors.
+		return err
+	}
+	unlocked := make([]*keyRead, len(indexes))
+	for position, index := range indexes {
+		read := failed[index]
+		read.state, read.err, unlocked[position] = origin.Write{Key: read.state.Key, IsDelete: true}, nil, read
+	}
+	return r.answerReads(ctx, reader, unlocked, true)
 }
 
 // awaitPermits returns how many of rowCount rows may be read now. Its error is that of the request.
@@ -188,7 +195,7 @@ func (r *queryRunner) answerPage(ctx context.Context, reader Reader, page *pageR
 		return nil
 	}
 	if page.overhead, err = reader.CountPageOverhead(page.family, page.lastKey); err == nil && page.permitCount > page.overhead {
-		err = page.queryRows(reader)
+		err = page.queryRows(reader, r.permits.getBudget())
 	}
 	failure, err := splitError(err)
 	if err != nil {

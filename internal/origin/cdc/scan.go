@@ -25,7 +25,10 @@ type pageRead struct {
 	err     error
 }
 
-func (r *pageRead) queryRows(reader Reader) (err error) {
+func (r *pageRead) queryRows(reader Reader, budget int) (err error) {
+	if r.family.isList() {
+		return r.queryLists(reader, budget)
+	}
 	query := PageQuery{Family: r.family, LastKey: r.lastKey, RowCount: r.permitCount - r.overhead}
 	keptCount, byteCount := 0, 0
 	r.lastKey, err = reader.ReadPage(query, func(state origin.Write) bool {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
@@ -17,15 +19,28 @@ const pollInterval = 5 * time.Millisecond
 type server struct {
 	env       rpc.Env
 	scheduler task.Scheduler
-	host      *host.Host
+	// started is closed once host is set.
+	started chan struct{}
+	host    *host.Host
 }
 
-// publishCommit calls onPublish, unless it is nil, in the same turn.
-func (s *server) publishCommit(batches []origin.Batch, onPublish func()) {
+// publishCommit calls onPublish, unless it is nil, in the same turn. It returns the last sequenced index.
+func (s *server) publishCommit(batches []origin.Batch, onPublish func()) (sequenced keyspace.Index) {
 	s.env.Do(func() {
-		if s.host.PublishCommit(batches); onPublish != nil {
+		if len(batches) > 0 {
+			s.host.PublishCommit(batches)
+		}
+		if sequenced = s.host.GetSequenced(); onPublish != nil {
 			onPublish()
 		}
+	})
+	return sequenced
+}
+
+func (s *server) awaitSequenced(ctx context.Context, index keyspace.Index) error {
+	return s.pollUntil(ctx, func() (isSequenced bool) {
+		s.env.Do(func() { isSequenced = s.host.GetSequenced() >= index })
+		return isSequenced
 	})
 }
 
@@ -42,6 +57,21 @@ func (s *server) runInTurn(callback func(*host.Host)) {
 func (s *server) isConfirmed() (isConfirmed bool) {
 	s.env.Do(func() { isConfirmed = s.host.CheckConfirmed() == nil })
 	return isConfirmed
+}
+
+func (s *server) getEpoch() (epoch wire.OriginEpoch) {
+	s.env.Do(func() { epoch = s.host.GetEpoch() })
+	return epoch
+}
+
+// confirmEpoch implements SessionOptions.ConfirmEpoch.
+func (s *server) confirmEpoch(ctx context.Context) error {
+	var checkInTurn func() bool
+	s.env.Do(func() { checkInTurn = s.host.RequestConfirmation() })
+	return s.pollUntil(ctx, func() (isConfirmed bool) {
+		s.env.Do(func() { isConfirmed = checkInTurn != nil && checkInTurn() })
+		return isConfirmed
+	})
 }
 
 // awaitLog waits while the log is far behind.

@@ -1,6 +1,7 @@
 package cdc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -23,11 +24,19 @@ type session struct {
 	fail      context.CancelCauseFunc
 	scheduler task.Scheduler
 	source    Session
-	markers   *markerQueue
-	queries   *queryQueue
-	writes    writeTable
+	// prepared is nil unless source is from it.
+	prepared *preparation
+	markers  *markerQueue
+	queries  *queryQueue
+	writes   writeTable
+	// confirmed is closed once the session's connections may read and write rows.
+	confirmed chan struct{}
+	// mayQuery is set later, once the session is granted permits.
+	mayQuery atomic.Bool
 	// lag is the result of describeLag at the last marker.
 	lag atomic.Pointer[error]
+	// lastMarker is nil until one has been applied.
+	lastMarker atomic.Pointer[marker]
 }
 
 func (s *session) getLag() error { return loadError(&s.lag) }
@@ -54,6 +63,8 @@ type sessionRunner struct {
 	current atomic.Pointer[session]
 	// failure is why there is none.
 	failure atomic.Pointer[error]
+	// prepared is nil, or becomes the next session.
+	prepared *preparation
 	// hasResumed is set once any session has replaced the stored count of permits.
 	hasResumed bool
 }
@@ -72,6 +83,15 @@ func (r *sessionRunner) awaitSession() (*session, error) {
 	}
 }
 
+// awaitConfirmedSession is awaitSession for a caller that uses the session's connections itself.
+func (r *sessionRunner) awaitConfirmedSession() (*session, error) {
+	s, err := r.awaitSession()
+	if err == nil && r.Scheduler.Wait(sessionTimeout, s.confirmed, s.ctx.Done()) != 0 {
+		return nil, ErrDisconnected
+	}
+	return s, err
+}
+
 // runSessions runs until ctx ends or the store fails.
 func (r *sessionRunner) runSessions(ctx context.Context) error {
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
@@ -80,7 +100,7 @@ func (r *sessionRunner) runSessions(ctx context.Context) error {
 		if err := r.server.pollUntil(ctx, r.server.isConfirmed); err != nil {
 			return err
 		}
-		if err := r.history.commitRequestedNoOp(); err != nil {
+		if err := r.history.CommitRequests(); err != nil {
 			return err
 		}
 		startedAt := r.Scheduler.Now()
@@ -94,7 +114,8 @@ func (r *sessionRunner) runSessions(ctx context.Context) error {
 		if r.Scheduler.Now().Sub(startedAt) > time.Second {
 			delay = minRetryDelay
 		}
-		if err := task.Sleep(ctx, r.Scheduler, delay); err != nil {
+		// A successor may have ended the session. The next would find that its cursor has been passed, and replace the slot.
+		if err := cmp.Or(task.Sleep(ctx, r.Scheduler, delay), r.server.confirmEpoch(ctx)); err != nil {
 			return err
 		}
 	}
@@ -102,28 +123,86 @@ func (r *sessionRunner) runSessions(ctx context.Context) error {
 
 // runSession returns what ended the session.
 func (r *sessionRunner) runSession(ctx context.Context) (err error) {
-	s := &session{scheduler: r.Scheduler, markers: newMarkerQueue(r.Scheduler), queries: newQueryQueue(r.Scheduler)}
-	s.ctx, s.fail = context.WithCancelCause(ctx)
-	defer s.fail(nil)
-	options := SessionOptions{
-		History: r.history, Fail: s.fail, RunInTurn: r.server.runInTurn,
-		RequestMarker: func() { s.markers.requestMarker() }, ReportUnavailable: func(cause error) { r.failure.Store(&cause) },
+	s := &session{scheduler: r.Scheduler, markers: newMarkerQueue(r.Scheduler), queries: newQueryQueue(r.Scheduler), confirmed: make(chan struct{})}
+	if s.prepared, r.prepared = r.prepared, nil; s.prepared != nil {
+		s.ctx, s.fail = s.prepared.ctx, s.prepared.fail
+		r.Scheduler.Go(func() {
+			r.Scheduler.Wait(task.Forever, ctx.Done(), s.ctx.Done())
+			s.fail(context.Cause(ctx))
+		})
+	} else {
+		s.ctx, s.fail = context.WithCancelCause(ctx)
 	}
-	if s.source, err = r.Connector.OpenSession(s.ctx, options); err != nil {
+	defer s.fail(nil)
+	closeSession, err := r.openSession(s)
+	if err != nil {
 		return err
 	}
-	defer s.source.Close()
-	r.queries.permits.releaseAll()
+	defer closeSession()
+	var confirming task.Group
+	defer func() {
+		s.fail(err)
+		_ = confirming.Wait(r.Scheduler) // Its error has ended the session.
+	}()
+	if s.prepared != nil {
+		r.startConfirmation(s, &confirming)
+	}
 	r.history.forgetRecoveryMarkers()
 	if err = s.source.Resume(); err == nil {
-		r.hasResumed = true
-		err = r.history.saveState() // The count of permits from a clean shutdown is now outdated.
+		r.hasResumed, r.history.usedPermitCount = true, AllPermits
+		err = r.history.saveState() // The count of permits from a clean shutdown or a handover is now outdated.
 	}
 	if err != nil {
+		return err
+	}
+	if s.prepared == nil {
+		r.startConfirmation(s, &confirming)
+	}
+	return r.serveSession(s)
+}
+
+// openSession sets s.source.
+func (r *sessionRunner) openSession(s *session) (closeSession func(), err error) {
+	options := SessionOptions{
+		History: r.history, Epoch: Epoch{r.history.store.GetLogID(), r.server.getEpoch()}, ConfirmEpoch: r.server.confirmEpoch,
+		Fail: s.fail, RunInTurn: r.server.runInTurn,
+		RequestMarker: func() { s.markers.requestMarker() }, ReportUnavailable: func(cause error) { r.failure.Store(&cause) },
+	}
+	if s.prepared != nil {
+		if s.source, err = s.prepared.source.Activate(options); err != nil {
+			s.prepared.close(err)
+		}
+		return s.prepared.source.Close, err
+	}
+	if s.source, err = r.Connector.OpenSession(s.ctx, options); err != nil {
+		return nil, err
+	}
+	r.queries.permits.releaseAll()
+	return s.source.Close, nil
+}
+
+// startConfirmation closes s.confirmed once its connections, which must be open, may be used (I6, I10).
+func (r *sessionRunner) startConfirmation(s *session, tasks *task.Group) {
+	tasks.Go(r.Scheduler, func() error {
+		var steps task.Group
+		if s.prepared != nil {
+			steps.Go(r.Scheduler, func() error { return r.fencePredecessors(s) })
+		}
+		if err := cmp.Or(r.server.confirmEpoch(s.ctx), steps.Wait(r.Scheduler)); err != nil {
+			return err
+		}
+		close(s.confirmed)
+		return nil
+	})
+}
+
+func (r *sessionRunner) fencePredecessors(s *session) error {
+	if err := s.prepared.source.Fence(); err != nil {
 		s.fail(err)
 		return err
 	}
-	return r.serveSession(s)
+	r.queries.permits.releaseAll()
+	return nil
 }
 
 func (r *sessionRunner) serveSession(s *session) error {
@@ -135,8 +214,22 @@ func (r *sessionRunner) serveSession(s *session) error {
 		})
 	}
 	startTask(func() error { return s.markers.emitMarkers(s.ctx, s.source) })
+	// Until the log has the state that the session has saved, a successor would trust an earlier count of permits (I6).
+	resumedIndex := r.history.store.GetCommitted()
+	tasks.Go(r.Scheduler, func() error {
+		if r.server.awaitSequenced(s.ctx, resumedIndex) == nil && r.Scheduler.Wait(task.Forever, s.confirmed, s.ctx.Done()) == 0 {
+			r.queries.permits.resumeQueries()
+			s.mayQuery.Store(true)
+		}
+		return nil
+	})
 	for _, reader := range s.source.ListReaders() {
-		startTask(func() error { return r.queries.serveQueries(s.ctx, s.queries, reader) })
+		startTask(func() error {
+			if r.Scheduler.Wait(task.Forever, s.confirmed, s.ctx.Done()) != 0 {
+				return nil
+			}
+			return r.queries.serveQueries(s.ctx, s.queries, reader)
+		})
 	}
 	r.current.Store(s)
 	err := ErrStreamOutdated

@@ -48,7 +48,7 @@ func (s *Sink) Suspend(t *Transaction) error {
 	for _, open := range s.open {
 		byteCount += open.byteCount
 	}
-	if byteCount > MaxQueuedBytes && t.byteCount > 0 {
+	if byteCount > MaxQueuedBytes && t.byteCount > 0 && t.batch == nil {
 		t.spillChanges()
 	}
 	return t.spillErr

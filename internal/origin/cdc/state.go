@@ -13,7 +13,7 @@ type Sequence uint64
 // Position identifies a commit.
 type Position struct {
 	Sequence Sequence
-	// Stamp, such as the commit's time, tells apart two histories that both have a commit at Sequence.
+	// Stamp tells apart two histories that both have a commit at Sequence. SampleChanges takes it for the commit's time, in microseconds.
 	Stamp int64
 }
 

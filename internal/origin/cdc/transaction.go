@@ -56,6 +56,8 @@ type Transaction struct {
 	// markerID or write is set for the session's own transactions.
 	markerID uint64
 	write    *Write
+	// batch is nil unless the transaction has several writes.
+	batch *writeBatch
 }
 
 // AddChange takes the new state of a key, and retains its bytes. One row may yield any number of changes. A change whose value is
@@ -67,10 +69,14 @@ func (t *Transaction) AddChange(change origin.Write, subtransactionID Transactio
 	if family := keyspace.GetFamily(change.Key); !slices.ContainsFunc(t.families, func(name string) bool { return name == string(family) }) {
 		t.families = append(t.families, string(family))
 	}
-	t.changes = append(t.changes, tagChange(&change, uint64(subtransactionID)))
 	if count := len(t.subtransactionIDs); subtransactionID != 0 && subtransactionID != t.ID && (count == 0 || t.subtransactionIDs[count-1] != subtransactionID) {
 		t.subtransactionIDs = append(t.subtransactionIDs, subtransactionID)
 	}
+	if t.batch != nil {
+		t.addBatchChange(change, subtransactionID)
+		return
+	}
+	t.changes = append(t.changes, tagChange(&change, uint64(subtransactionID)))
 	if t.byteCount += len(change.Key) + len(change.Value) + changeOverheadBytes; t.spillBytes != 0 && t.byteCount >= t.spillBytes {
 		t.spillChanges()
 	}

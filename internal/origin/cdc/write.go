@@ -1,6 +1,7 @@
 package cdc
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,7 +33,10 @@ type Write struct {
 	// IsSkipped is set if a SET is known to have written no row, or a delete to have left a value.
 	IsSkipped bool
 	rejection *origin.Outcome
+	isUnmet   bool
 
+	session *session
+	history *History
 	// watch began before a delete was sent.
 	watch *keyWatch
 	// The stream sets priorState and hasDecodedValue, and the applier outcome, before any later marker is applied.
@@ -103,21 +107,30 @@ func (w *Write) refuseIfOutdated(families Families) {
 
 // writeTable holds the writes of one session that its streams may still send.
 type writeTable struct {
-	// lastID belongs to ApplyWrites.
+	mutex  sync.Mutex // guards the fields below
 	lastID uint64
-	byID   sync.Map
+	byID   map[uint64]*Write
 }
 
 func (t *writeTable) addWrite(write *Write) {
-	t.lastID++
-	write.ID = t.lastID
-	t.byID.Store(write.ID, write)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.lastID++; t.byID == nil {
+		t.byID = map[uint64]*Write{}
+	}
+	write.ID, t.byID[t.lastID] = t.lastID, write
+}
+
+func (t *writeTable) removeWrite(write *Write) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.byID, write.ID)
 }
 
 func (t *writeTable) findWrite(id uint64) *Write {
-	found, _ := t.byID.Load(id)
-	write, _ := found.(*Write)
-	return write
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.byID[id]
 }
 
 // writeSender passes writes to the session, and decides their outcomes.
@@ -129,7 +142,7 @@ type writeSender struct {
 
 // ApplyWrites implements origin.ExternalBackend.
 func (w *writeSender) ApplyWrites(requests []origin.Write) func() []origin.Outcome {
-	s, err := w.sessions.awaitSession()
+	s, err := w.sessions.awaitConfirmedSession()
 	if err != nil {
 		return rejectAll(len(requests), wire.WriteRefused, err)
 	}
@@ -141,19 +154,36 @@ func (w *writeSender) ApplyWrites(requests []origin.Write) func() []origin.Outco
 	if err = writer.SendWrites(slices.DeleteFunc(slices.Clone(writes), (*Write).IsRejected)); err != nil {
 		s.fail(fmt.Errorf("write rows: %w", err))
 	}
-	return func() []origin.Outcome {
-		if err == nil && slices.ContainsFunc(writes, (*Write).needsEvidence) {
-			_, err = s.awaitProgress()
+	if takenCount := slices.IndexFunc(writes, func(write *Write) bool { return write.IsPostponed }); takenCount >= 0 {
+		for index := takenCount; index < len(writes); index++ {
+			requests[index].IsPostponed = true
+			w.forgetWrite(s, writes[index])
 		}
+		writes = writes[:takenCount]
+	}
+	return func() []origin.Outcome {
+		var progress markerProgress
+		if err == nil && slices.ContainsFunc(writes, (*Write).needsEvidence) {
+			progress, err = s.awaitProgress()
+		}
+		progress, unmetErr := s.awaitUnmetKeys(writes, progress)
 		outcomes := make([]origin.Outcome, len(writes))
 		for index, write := range writes {
-			if s.writes.byID.Delete(write.ID); write.watch != nil {
-				w.watches.removeWatch(write.watch)
-			}
+			w.forgetWrite(s, write)
 			write.refuseIfOutdated(w.history.GetFamilies())
-			outcomes[index] = write.getOutcome(err == nil)
+			if write.isUnmet && !write.IsRejected() {
+				outcomes[index] = write.buildUnmetOutcome(&progress, cmp.Or(err, unmetErr))
+			} else {
+				outcomes[index] = write.getOutcome(err == nil)
+			}
 		}
 		return outcomes
+	}
+}
+
+func (w *writeSender) forgetWrite(s *session, write *Write) {
+	if s.writes.removeWrite(write); write.watch != nil {
+		w.watches.removeWatch(write.watch)
 	}
 }
 
@@ -167,7 +197,7 @@ func rejectAll(count int, status wire.WriteStatus, cause error) func() []origin.
 func (w *writeSender) prepareWrites(s *session, requests []origin.Write) []*Write {
 	writes, families := make([]*Write, len(requests)), w.history.GetFamilies()
 	for index, request := range requests {
-		write := &Write{Write: request}
+		write := &Write{Write: request, session: s, history: w.history}
 		writes[index] = write
 		switch family, err := families.findReadable(write.Key); {
 		case errors.Is(err, origin.ErrInvalidKey):

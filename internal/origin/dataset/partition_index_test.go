@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func TestPartitionIndexMatchesLocateKey(t *testing.T) {
+	testsize.SkipIfShort(t)
 	const itemCount = 1_034_567 // prefixes of one and two digits, and a partial last one
 	for _, partitionCount := range []keyspace.PartitionCount{1, 256, keyspace.SlotCount} {
 		expected := make([][]uint64, partitionCount)

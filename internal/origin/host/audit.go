@@ -64,9 +64,6 @@ func (a *Audit) RecordRead(now clock.Instant, isShareHeld bool) bool {
 // SetBudget implements origin.Auditor.
 func (a *Audit) SetBudget(now clock.Instant, budget int) {
 	changes := a.report.BudgetChanges
-	if len(changes) > 0 && budget == a.report.Budget {
-		return
-	}
 	for len(changes) > 1 && changes[1][0] < a.getUnixMS(now)-retentionMilliseconds {
 		changes = changes[1:]
 	}

@@ -33,7 +33,11 @@ func (l *ExportLimiter) AwaitPermits(ctx context.Context, maxRowCount, overhead 
 	env, size := l.host.env, scanner.PageSize{RowsPerSecond: l.rowsPerSecond, MaxRowCount: maxRowCount, Overhead: overhead}
 	for providerSeenAt := time.Now(); time.Since(providerSeenAt) < exportProviderTimeout; {
 		var returnInTurn func()
+		var err error
 		env.Do(func() {
+			if err = l.host.checkExportEpoch(); err != nil {
+				return
+			}
 			permitCount, returnInTurn = l.limiter.TakePermits(env.Now(), size)
 			l.rowCount += int64(max(permitCount-overhead, 0))
 			l.limiter.RequestPermits(size)
@@ -41,6 +45,9 @@ func (l *ExportLimiter) AwaitPermits(ctx context.Context, maxRowCount, overhead 
 				providerSeenAt = time.Now()
 			}
 		})
+		if err != nil {
+			return 0, nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
 		if permitCount > 0 {
 			return permitCount, func() { env.Do(returnInTurn) }, nil
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin"
@@ -23,18 +24,25 @@ import (
 
 // Options configure any origin.
 type Options struct {
-	// Options configure the server. Start sets Auditor, CheckDisk, Settings, Epochs, StartWallTime and IsInvalidationOnly.
+	// Options configure the server. Start sets Auditor, CheckDisk, Settings, Epochs, ReplicaStore, StartWallTime and IsInvalidationOnly.
 	origin.Options
 	FS        vfs.FS
 	Directory string
 	// InlineLimit is the largest value that a record carries; see origin.BuildBatches.
 	InlineLimit int
-	// StartedAt is the wall-clock time from which the audit counts.
-	StartedAt time.Time
+	// GetWallTime dates the start of the audit. It is required.
+	GetWallTime func() time.Time
 	// CountKeys, unless nil, supplies status.Origin.KeyCount. It is called in turns, so it must not block.
 	CountKeys func() uint64
+	// ListStandbysWithoutSlot, unless nil, supplies status.Origin.StandbysWithoutSlot in the same way.
+	ListStandbysWithoutSlot func() []string
 	// OnDiskStall, unless nil, is called outside the turns, every rowstore.DiskCheckInterval while the disk is stalled. It must not block.
 	OnDiskStall func(cause error)
+}
+
+// GetStoreOptions returns the options with which to open the origin's store.
+func (o *Options) GetStoreOptions() rowstore.Options {
+	return rowstore.Options{InlineLimit: o.InlineLimit, ReplicaCount: len(o.Replicas), Logger: o.Logger}
 }
 
 // ExportFunc writes an export of the running origin, and returns its offset.
@@ -45,13 +53,17 @@ type Host struct {
 	*origin.Server
 	Audit *Audit
 
-	env       rpc.Env
-	fs        vfs.FS
-	store     *rowstore.Store
-	export    ExportFunc
-	countKeys func() uint64
+	env          rpc.Env
+	shard        keyspace.Shard
+	fs           vfs.FS
+	store        *rowstore.Store
+	export       ExportFunc
+	countKeys    func() uint64
+	listStandbys func() []string
 	// exportMutex is held during an export, and forever after Close.
 	exportMutex sync.Mutex
+	// exportEpoch is the origin's at the start of the last export, or 0. It is used in turns.
+	exportEpoch wire.OriginEpoch
 	// exportProgress and exportLimiter are nil unless an export is in progress.
 	exportProgress atomic.Pointer[status.Export]
 	exportLimiter  atomic.Pointer[ExportLimiter]
@@ -60,16 +72,17 @@ type Host struct {
 // Start starts the server of backend, whose rows are in store. It is called
 // outside the turns, and it closes store if it fails.
 func Start(env rpc.Env, options Options, store *rowstore.Store, backend origin.OutboxStore, export ExportFunc) (_ *Host, err error) {
-	h := &Host{env: env, fs: options.FS, store: store, export: export, countKeys: options.CountKeys}
+	h := &Host{env: env, shard: options.Shard, fs: options.FS, store: store, export: export, countKeys: options.CountKeys, listStandbys: options.ListStandbysWithoutSlot}
 	var disk diskMonitor
 	options.CheckDisk = disk.checkDisk
 	if _, isRealTime := env.(*rpc.Loop); isRealTime { // Pebble's timers would make a simulation depend on the machine.
 		disk.start(store, &options)
 	}
 	env.Do(func() {
-		h.Audit = NewAudit(options.Shard.GetPart(options.Budget), env.Now(), options.StartedAt)
+		startedAt := options.GetWallTime()
+		h.Audit = NewAudit(options.Shard.GetPart(options.Budget), env.Now(), startedAt)
 		options.Auditor, options.Settings, options.IsInvalidationOnly = h.Audit, store, options.InlineLimit == 0
-		options.Epochs, options.StartWallTime = store, options.StartedAt
+		options.Epochs, options.ReplicaStore, options.StartWallTime = store, store, startedAt
 		h.Server, err = origin.NewServer(env, backend, options.Options)
 	})
 	if err != nil {
@@ -99,6 +112,9 @@ func (h *Host) GetStatus(needsPlacement bool) status.Process {
 	process.Origin.Export = h.getExportStatus()
 	if h.countKeys != nil {
 		process.Origin.KeyCount = h.countKeys()
+	}
+	if h.listStandbys != nil {
+		process.Origin.StandbysWithoutSlot = h.listStandbys()
 	}
 	for _, count := range report.ReadsPerMS {
 		process.Origin.ReadsLastSecond += count[1]

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/status"
 )
 
@@ -75,6 +76,10 @@ func (h *Host) serveExport(writer http.ResponseWriter, request *http.Request) {
 	controller := http.NewResponseController(writer)
 	_, _ = controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})
 
+	if h.env.Do(func() { h.exportEpoch, err = h.GetEpoch(), h.CheckNotStandby() }); err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
 	options.OnProgress = func(doneCount, partitionCount int) {
 		h.exportProgress.Store(&status.Export{DonePartitions: doneCount, Partitions: partitionCount})
 	}
@@ -93,7 +98,7 @@ func (h *Host) serveExport(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (h *Host) parseExportRequest(writer http.ResponseWriter, request *http.Request) (ExportOptions, error) {
-	options := ExportOptions{Preload: 1, Shard: h.store.GetLogID().GetShard()}
+	options := ExportOptions{Preload: 1, Shard: h.shard}
 	decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxExportRequestBytes))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&options); err != nil {
@@ -105,6 +110,14 @@ func (h *Host) parseExportRequest(writer http.ResponseWriter, request *http.Requ
 	return options, options.Validate(h.fs)
 }
 
+// checkExportEpoch fails once the replica has been a standby during the export, which may have dropped rows of its view (I10).
+func (h *Host) checkExportEpoch() error {
+	if h.exportEpoch != 0 && h.GetEpoch() != h.exportEpoch {
+		return fmt.Errorf("%w, or has been one since the export started in epoch %d", origin.ErrStandby, h.exportEpoch)
+	}
+	return h.CheckNotStandby()
+}
+
 // WaitUntilSequenced waits a few seconds at most for the log to commit index. It is called outside the turns.
 func (h *Host) WaitUntilSequenced(ctx context.Context, index keyspace.Index) error {
 	ctx, cancel := context.WithTimeout(ctx, exportSequenceTimeout)
@@ -112,12 +125,15 @@ func (h *Host) WaitUntilSequenced(ctx context.Context, index keyspace.Index) err
 	for {
 		err := errStopping
 		h.env.Do(func() {
-			if err = h.CheckReady(); err == nil && h.GetSequenced() < index {
+			if err = cmp.Or(h.checkExportEpoch(), h.CheckReady()); err == nil && h.GetSequenced() < index {
 				err = fmt.Errorf("the log has committed index %d, expected the export's index %d", h.GetSequenced(), index)
 			}
 		})
 		if err == nil {
 			return nil
+		}
+		if errors.Is(err, origin.ErrStandby) { // Another origin may commit other records at index.
+			return fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 		select {
 		case <-ctx.Done():

@@ -89,6 +89,7 @@ func createKilledStore(t *testing.T) *vfs.MemFS {
 }
 
 func TestDamagedWALOrManifestOfAKilledOriginIsRefusedUnchanged(t *testing.T) {
+	t.Parallel()
 	disk := createKilledStore(t)
 	for name, content := range readFiles(t, disk) {
 		if !strings.HasSuffix(name, ".log") && !strings.HasPrefix(name, manifestPrefix) {
@@ -148,6 +149,7 @@ func TestStoreOpensAfterARunOfAReleaseWithoutChecksums(t *testing.T) {
 // The flushes make Pebble reuse and remove WALs, and each start replaces the manifest.
 func TestPowerLossAtAnyWriteIsNotRefused(t *testing.T) {
 	testsize.SkipIfShort(t)
+	t.Parallel()
 	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
 	createTestStore(t, disk)
 	var mutex sync.Mutex // guards rowCounts, rowCount and random
@@ -233,6 +235,7 @@ func TestMissingWALOfAnEarlierReleaseIsRefusedUnchanged(t *testing.T) {
 // Pebble writes no manifest at a start that has no batch to flush.
 func TestStoreOpensAfterAnInterruptedStartAndARollback(t *testing.T) {
 	testsize.SkipIfShort(t)
+	t.Parallel()
 	disk := createKilledStore(t)
 	var mutex sync.Mutex // guards crashedDisks
 	var crashedDisks []*vfs.MemFS

@@ -7,30 +7,36 @@ import (
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin"
 )
 
-// epochKey marks the last epoch that the store has held.
-var epochKey = []byte("mepoch")
-
-// predecessorKey repeats that epoch while an earlier holder may still read.
-var predecessorKey = []byte("mpredecessor")
+var (
+	// epochKey marks the last epoch that the store has held or followed.
+	epochKey  = []byte("mepoch")
+	holderKey = []byte("h")
+	// standbyKey is set from a followed commit or a copied page until the store's own next epoch.
+	standbyKey = []byte("b")
+)
 
 // LoadEpoch implements origin.EpochStore.
-func (s *Store) LoadEpoch() (_ wire.OriginEpoch, mayPredecessorRead bool, _ error) {
+func (s *Store) LoadEpoch() (_ wire.OriginEpoch, holder origin.StoredHolder, _ error) {
 	epoch, err := readMarker(s.pebble, epochKey)
-	predecessor, predecessorErr := readMarker(s.pebble, predecessorKey)
-	return wire.OriginEpoch(epoch), predecessor != 0, errors.Join(err, predecessorErr)
+	err = errors.Join(err, decodeValue(s.pebble, holderKey, &holder))
+	return wire.OriginEpoch(epoch), holder, err
 }
 
 // SaveEpoch implements origin.EpochStore.
-func (s *Store) SaveEpoch(epoch wire.OriginEpoch, mayPredecessorRead bool) error {
-	batch, encoded := s.pebble.NewBatch(), appendIndex(nil, keyspace.Index(epoch))
-	err := errors.Join(batch.Set(epochKey, encoded, nil), batch.Delete(predecessorKey, nil))
-	if err == nil && mayPredecessorRead {
-		err = batch.Set(predecessorKey, encoded, nil)
-	}
-	if err == nil {
-		err = batch.Commit(pebble.Sync)
-	}
-	return errors.Join(err, batch.Close())
+func (s *Store) SaveEpoch(holder origin.StoredHolder) error {
+	batch := s.pebble.NewBatch()
+	return s.commitBatch(batch, pebble.Sync, errors.Join(
+		batch.Set(epochKey, appendIndex(nil, keyspace.Index(holder.Epoch)), nil),
+		batch.Set(holderKey, wire.Append(nil, &holder), nil),
+		batch.Delete(standbyKey, nil),
+	))
+}
+
+// WasStandby reports whether another replica has been active since this one last was.
+func (s *Store) WasStandby() (bool, error) {
+	value, err := readValue(s.pebble, standbyKey)
+	return value != nil, err
 }

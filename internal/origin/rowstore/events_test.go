@@ -1,7 +1,6 @@
 package rowstore
 
 import (
-	"context"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -32,6 +31,8 @@ func (fs *fullTableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.
 }
 
 func writeToFullDisk(t *testing.T, isFullAtOpen bool) {
+	// Under the race detector, all commits together take half a minute.
+	watchdog := time.AfterFunc(time.Minute, func() { panic("the store has blocked for a minute, expected an exit") })
 	fs := &fullTableFS{FS: vfs.NewMem()}
 	createBoundStore(t, fs)
 	fs.isFull.Store(isFullAtOpen)
@@ -41,6 +42,7 @@ func writeToFullDisk(t *testing.T, isFullAtOpen bool) {
 	}
 	fs.isFull.Store(true)
 	for index := 0; index < 400 && err == nil; index++ {
+		watchdog.Reset(time.Minute)
 		_, err = store.Commit([]origin.Write{{Key: []byte("key"), Value: make([]byte, 1<<20)}}, CommitOptions{})
 	}
 	t.Fatalf("the writes ended with %v, expected an exit", err)
@@ -53,11 +55,9 @@ func TestFullDiskEndsTheProcessInsteadOfBlocking(t *testing.T) {
 		writeToFullDisk(t, phase == "open")
 	}
 	for _, phase := range []string{"open", "commit"} {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		command := exec.CommandContext(ctx, os.Args[0], "-test.run="+t.Name())
+		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+t.Name())
 		command.Env = append(os.Environ(), phaseVariable+"="+phase)
 		output, err := command.CombinedOutput()
-		cancel()
 		if command.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), "writes are blocked: ") {
 			t.Errorf("phase %s ended with %v, expected exit code 1 and the cause:\n%.500s", phase, err, output)
 		}

@@ -14,12 +14,18 @@ import (
 
 // formatVersion identifies this layout of Pebble keys and values:
 //
+//	"a"                      the progress of a copy of another replica's rows
+//	"b"                      1 if the store has followed another replica since its own last epoch
 //	"c"                      the SHA-256 of the settings, or empty; set by a release with a checksum file
 //	"d"                      the descriptor
+//	"f"                      the slot claim
+//	"h"                      the last holder of an epoch
 //	"l"                      the lineage of an external database
 //	"m" + name               an index marker, as 8 bytes
+//	"n"                      the name of the preferred replica
 //	"o" + first + last       the records of one outbox batch
-//	"r" + slot + key         a written key's row: kind, index as a varint, value
+//	"p" + first + last       its commit range and supplement, if it has either
+//	"r" + slot + key         a written key's row: kind, index as a varint, value or its digest
 //	"s"                      the server's settings
 //	"t"                      the state that the last commit carried
 //	"u"                      the SHA-256 of that state, which earlier releases do not update
@@ -28,9 +34,14 @@ import (
 // Fixed-width integers are big-endian, so a partition's rows are one key range.
 const formatVersion = 1
 
+// pendingFormatVersion replaces formatVersion while the outbox may hold records that have no rows yet.
+// Earlier releases wrote both together, so they must refuse such a store.
+const pendingFormatVersion = 2
+
 const (
-	outboxPrefix = 'o'
-	rowPrefix    = 'r'
+	outboxPrefix     = 'o'
+	supplementPrefix = 'p'
+	rowPrefix        = 'r'
 	// rowKeyHeaderBytes is the size of a row key's prefix and slot.
 	rowKeyHeaderBytes = 3
 	indexBytes        = 8
@@ -42,14 +53,14 @@ var (
 	descriptorKey    = []byte("d")
 	stateKey         = []byte("t")
 	stateDigestKey   = []byte("u")
-	// committedKey marks the last commit.
-	committedKey = []byte("mcommitted")
+	// appliedKey marks the last record whose row is stored. Only an earlier release leaves it past the trim point.
+	appliedKey = []byte("mcommitted")
 	// leadingNoOpsKey marks the end of the no-op records that precede the first write.
 	leadingNoOpsKey = []byte("mnoops")
-	// trimPointKey marks the sequenced index that the outbox starts after.
+	// trimPointKey marks a sequenced index. The outbox starts after it, or after appliedKey if that is lower.
 	trimPointKey = []byte("mtrimmed")
 
-	outboxBounds = pebble.IterOptions{LowerBound: []byte{outboxPrefix}, UpperBound: []byte{outboxPrefix + 1}}
+	outboxBounds = pebble.IterOptions{LowerBound: []byte{outboxPrefix}, UpperBound: []byte{supplementPrefix + 1}}
 
 	errCorrupt = errors.New("origin database is corrupt")
 )
@@ -58,14 +69,21 @@ var (
 type descriptor struct {
 	Description
 	// logID is 0 until BindLog.
-	logID keyspace.LogID
+	logID              keyspace.LogID
+	mayHavePendingRows bool
 }
 
 // Code implements wire.Coder.
 func (d *descriptor) Code(c *wire.Codec) {
 	version := formatVersion
-	if wire.Int(c, &version); version != formatVersion {
-		c.Fail("format version is %d, expected %d", version, formatVersion)
+	if d.mayHavePendingRows {
+		version = pendingFormatVersion
+	}
+	if wire.Int(c, &version); version != formatVersion && version != pendingFormatVersion {
+		c.Fail("format version is %d, expected %d or %d", version, formatVersion, pendingFormatVersion)
+	}
+	if c.IsDecoding() {
+		d.mayHavePendingRows = version == pendingFormatVersion
 	}
 	wire.String(c, &d.Kind)
 	wire.String(c, &d.Base)
@@ -92,8 +110,8 @@ func GetRowKeyBounds(first, last keyspace.Slot) (lower, upper []byte) {
 // ParseRowKey returns the key that AppendRowKey was given.
 func ParseRowKey(rowKey []byte) []byte { return rowKey[rowKeyHeaderBytes:] }
 
-func appendRow(destination []byte, write *origin.Write) []byte {
-	return append(binary.AppendUvarint(append(destination, byte(write.GetKind())), uint64(write.Index)), write.Value...)
+func appendRow(destination []byte, row *origin.Row) []byte {
+	return append(binary.AppendUvarint(append(destination, byte(row.Kind)), uint64(row.Index)), row.Value...)
 }
 
 // parseRow returns a row whose value aliases data.
@@ -110,6 +128,10 @@ func parseRow(data []byte) (origin.Row, error) {
 
 func buildOutboxKey(batch origin.Batch) []byte {
 	return appendIndex(appendIndex([]byte{outboxPrefix}, batch.First), batch.Last)
+}
+
+func buildSupplementKey(batch origin.Batch) []byte {
+	return appendIndex(appendIndex([]byte{supplementPrefix}, batch.First), batch.Last)
 }
 
 func parseOutboxKey(key []byte) (origin.Batch, error) {
@@ -147,4 +169,15 @@ func readMarker(reader pebble.Reader, key []byte) (keyspace.Index, error) {
 		return 0, fmt.Errorf("%w: marker %q is %x", errCorrupt, key, value)
 	}
 	return parseIndex(value), nil
+}
+
+// decodeValue leaves target unchanged if key has no value.
+func decodeValue(reader pebble.Reader, key []byte, target wire.Coder) error {
+	value, err := readValue(reader, key)
+	if err == nil && value != nil {
+		if err = wire.Decode(value, target); err != nil {
+			return fmt.Errorf("%w: the value of %q: %w", errCorrupt, key, err)
+		}
+	}
+	return err
 }

@@ -12,8 +12,8 @@ import (
 
 // FuzzParseRow checks that an accepted row is one that a write produces.
 func FuzzParseRow(f *testing.F) {
-	f.Add(appendRow(nil, &origin.Write{Index: 300, Value: []byte("v")}))
-	f.Add(appendRow(nil, &origin.Write{Index: 1, IsDelete: true}))
+	f.Add(appendRow(nil, &origin.Row{Kind: keyspace.KindValue, Index: 300, Value: []byte("v")}))
+	f.Add(appendRow(nil, &origin.Row{Kind: keyspace.KindAbsent, Index: 1}))
 	f.Add([]byte{0, 1})
 	f.Add([]byte{byte(keyspace.KindInvalidated), 1})
 	f.Add([]byte{byte(keyspace.KindValue), 0x80})
@@ -25,7 +25,7 @@ func FuzzParseRow(f *testing.F) {
 			}
 			return
 		}
-		again, err := parseRow(appendRow(nil, &origin.Write{Index: row.Index, Value: row.Value, IsDelete: row.Kind == keyspace.KindAbsent, IsInvalidation: row.Kind == keyspace.KindInvalidated}))
+		again, err := parseRow(appendRow(nil, &row))
 		if err != nil || again.Kind != row.Kind || again.Index != row.Index || again.Version != row.Version || !bytes.Equal(again.Value, row.Value) {
 			t.Fatalf("second decoding = %+v, %v, expected %+v", again, err, row)
 		}

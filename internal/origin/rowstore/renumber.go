@@ -25,12 +25,12 @@ func Renumber(fs vfs.FS, directory string, shard keyspace.Shard, start keyspace.
 	if err := s.logID.CheckShard(shard); err != nil {
 		return err
 	}
-	if err := s.EnableWrites(); err != nil {
+	if err := s.applyOutbox(); err != nil {
 		return err
 	}
 	batch := s.pebble.NewBatch()
 	return s.commitBatch(batch, pebble.Sync, errors.Join(
-		batch.Set(committedKey, appendIndex(nil, max(s.committed, start)), nil),
+		batch.Set(appliedKey, appendIndex(nil, max(s.committed, start)), nil),
 		batch.Delete(stateKey, nil),
 	))
 }

@@ -1,5 +1,6 @@
-// Package rowstore is an origin's disk: the latest row of each written key, and
-// the outbox of their records, which are committed atomically (I1).
+// Package rowstore is an origin's disk. A commit is durable in the outbox before it is published (I1), and
+// reaches the rows only once it is sequenced. So the rows of every replica are a prefix of the log (I10).
+// Reads see the outbox's commits through an overlay in memory.
 package rowstore
 
 import (
@@ -9,6 +10,7 @@ import (
 	iofs "io/fs"
 	"log/slog"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,10 +28,13 @@ const databaseDirectory = "database"
 // slowCommitDuration is the duration from which a commit is logged, with what it waited for.
 const slowCommitDuration = 250 * time.Millisecond
 
+// ErrNotBound marks a store whose creation was interrupted before BindLog.
+var ErrNotBound = errors.New("not bound to a log")
+
 // ErrNoDatabase marks a data directory in which Create has not completed.
 var ErrNoDatabase = errors.New("no origin database")
 
-// Store implements origin.OutboxStore and origin.SettingsStore.
+// Store implements origin.OutboxStore, origin.SettingsStore, origin.EpochStore and origin.ReplicaStore.
 type Store struct {
 	descriptor
 	pebble       *database
@@ -37,18 +42,27 @@ type Store struct {
 	inlineLimit  int
 	isCommitting atomic.Bool
 	isWritable   bool
+	isReplicated atomic.Bool
+	// startedWriteCount and endedWriteCount count Pebble's batches.
+	startedWriteCount, endedWriteCount atomic.Uint64
+	overlay                            overlay
+	copy                               copyProgress
+	valueLimit                         valueLimit
 	// committed belongs to Commit.
 	committed        keyspace.Index
 	leadingNoOpCount atomic.Uint64
-	// trimmed belongs to TrimOutbox.
-	trimmed keyspace.Index
+	// trimmed belongs to TrimOutbox, which holds trimMutex.
+	trimMutex sync.Mutex
+	trimmed   keyspace.Index
 }
 
 // Options configure Open.
 type Options struct {
 	// InlineLimit is the largest value that a record carries; see origin.BuildBatches.
 	InlineLimit int
-	Logger      *slog.Logger
+	// ReplicaCount, if above 1, opens an empty directory as a store that must copy the rows of another.
+	ReplicaCount int
+	Logger       *slog.Logger
 }
 
 // Description says what the keys without a row hold.
@@ -59,7 +73,11 @@ type Description struct {
 
 // Create creates a store whose first record follows start. It fails if directory
 // has one already.
-func Create(fs vfs.FS, directory string, description Description, start keyspace.Index) (err error) {
+func Create(fs vfs.FS, directory string, description Description, start keyspace.Index) error {
+	return createStore(fs, directory, description, start, copyProgress{})
+}
+
+func createStore(fs vfs.FS, directory string, description Description, start keyspace.Index, progress copyProgress) (err error) {
 	if err = checkDirectory(fs, directory); err != nil && !errors.Is(err, ErrNoDatabase) {
 		return err
 	}
@@ -80,11 +98,12 @@ func Create(fs vfs.FS, directory string, description Description, start keyspace
 	s, batch := &Store{pebble: db, logger: slog.Default()}, db.NewBatch()
 	return s.commitBatch(batch, pebble.Sync, errors.Join(
 		batch.Set(descriptorKey, wire.Append(nil, &descriptor{Description: description}), nil),
-		batch.Set(committedKey, appendIndex(nil, start), nil),
+		batch.Set(appliedKey, appendIndex(nil, start), nil),
+		progress.addToBatch(batch),
 	))
 }
 
-// BindLog binds the stopped origin in directory to a new log and discards its
+// BindLog binds the stopped origin in directory to a new log and applies its
 // outbox. It returns the last commit, after which that log must start.
 func BindLog(fs vfs.FS, directory string, logID keyspace.LogID) (_ keyspace.Index, err error) {
 	if logID == 0 {
@@ -98,7 +117,7 @@ func BindLog(fs vfs.FS, directory string, logID keyspace.LogID) (_ keyspace.Inde
 	if err := s.logID.CheckShard(logID.GetShard()); err != nil && s.logID != 0 {
 		return 0, err
 	}
-	if err := s.EnableWrites(); err != nil {
+	if err := s.applyOutbox(); err != nil {
 		return 0, err
 	}
 	s.logID = logID
@@ -106,28 +125,54 @@ func BindLog(fs vfs.FS, directory string, logID keyspace.LogID) (_ keyspace.Inde
 	return s.committed, s.commitBatch(batch, pebble.Sync, errors.Join(
 		batch.Set(descriptorKey, wire.Append(nil, &s.descriptor), nil),
 		batch.Set(trimPointKey, appendIndex(nil, s.committed), nil),
-		batch.DeleteRange(outboxBounds.LowerBound, outboxBounds.UpperBound, nil),
 	))
 }
 
-// Open opens the store in directory, which must be of this kind and bound to a log.
-// Until EnableWrites, the directory is unchanged, and the rows may lack part of the last commit.
+// applyOutbox takes every commit for sequenced, as it will be in a new log.
+func (s *Store) applyOutbox() error {
+	if err := s.checkComplete(); err != nil {
+		return err
+	}
+	if err := s.EnableWrites(); err != nil {
+		return err
+	}
+	return s.TrimOutbox(s.committed)
+}
+
+// Open opens the store in directory, which must be of this kind and bound to a log. Until EnableWrites, an existing store is unchanged.
 func Open(fs vfs.FS, directory, kind string, options Options) (*Store, error) {
 	s, err := openReadOnlyStore(fs, directory, options)
-	if err == nil && s.Kind != kind {
-		return nil, errors.Join(fmt.Errorf("%s holds the data of a %s origin, expected that of a %s origin", directory, s.Kind, kind), s.Close())
+	if errors.Is(err, ErrNoDatabase) && options.ReplicaCount > 1 {
+		if err = createStore(fs, directory, Description{Kind: kind}, 0, copyProgress{isActive: true}); err == nil {
+			s, err = openReadOnlyStore(fs, directory, options)
+		}
 	}
-	if err == nil && s.logID == 0 {
-		return nil, errors.Join(fmt.Errorf("the origin in %s is not bound to a log: run lodestar create-log", directory), s.Close())
+	switch {
+	case err != nil:
+		return nil, err
+	case s.Kind != kind:
+		err = fmt.Errorf("%s holds the data of a %s origin, expected that of a %s origin", directory, s.Kind, kind)
+	case options.ReplicaCount <= 1 && s.checkComplete() != nil:
+		err = s.checkComplete()
+	case s.logID == 0 && !s.copy.isActive:
+		err = fmt.Errorf("the origin in %s is %w: run lodestar create-log", directory, ErrNotBound)
+	default:
+		return s, nil
 	}
-	return s, err
+	return nil, errors.Join(err, s.Close())
 }
 
 // EnableWrites implements origin.OutboxStore. After an error, only Close may be called.
 func (s *Store) EnableWrites() error {
+	if s.isWritable {
+		return nil
+	}
 	err := s.pebble.enableWrites()
 	if err == nil {
-		err = s.completeCommit()
+		err = s.saveFormat(true)
+	}
+	if err == nil {
+		err = s.TrimOutbox(s.trimmed) // A crash may have interrupted it.
 	}
 	if err != nil {
 		return fmt.Errorf("open the origin database in %s for writing: %w", s.pebble.directory, err)
@@ -136,11 +181,20 @@ func (s *Store) EnableWrites() error {
 	return nil
 }
 
+// saveFormat needs no sync, because any later commit follows it in the WAL.
+func (s *Store) saveFormat(mayHavePendingRows bool) error {
+	s.mayHavePendingRows = mayHavePendingRows
+	return s.pebble.Set(descriptorKey, wire.Append(nil, &s.descriptor), pebble.NoSync)
+}
+
 // IsWritable reports whether EnableWrites has succeeded.
 func (s *Store) IsWritable() bool { return s.isWritable }
 
 // GetLogID returns the log that the store is bound to.
 func (s *Store) GetLogID() keyspace.LogID { return s.logID }
+
+// IsComplete reports whether the store is bound to a log, and is no unfinished copy of another replica's.
+func (s *Store) IsComplete() bool { return s.logID != 0 && s.checkComplete() == nil }
 
 // GetTrimPoint returns the last index that is known to be sequenced. It must not overlap TrimOutbox.
 func (s *Store) GetTrimPoint() keyspace.Index { return s.trimmed }
@@ -149,7 +203,12 @@ func (s *Store) GetTrimPoint() keyspace.Index { return s.trimmed }
 func (s *Store) GetCommitted() keyspace.Index { return s.committed }
 
 // Close closes the database. No other call may be in progress.
-func (s *Store) Close() error { return s.pebble.Close() }
+func (s *Store) Close() (err error) {
+	if s.isWritable && len(s.overlay.batches) == 0 && s.checkComplete() == nil {
+		err = s.saveFormat(false)
+	}
+	return errors.Join(err, s.pebble.Close())
+}
 
 // openReadOnlyStore returns a store that needs EnableWrites before any change.
 func openReadOnlyStore(fs vfs.FS, directory string, options Options) (*Store, error) {
@@ -178,22 +237,19 @@ func (s *Store) loadMetadata() error {
 	if err := wire.Decode(encoded, &s.descriptor); err != nil {
 		return fmt.Errorf("decode the origin's descriptor: %w", err)
 	}
-	if s.committed, err = readMarker(s.pebble, committedKey); err != nil {
+	if s.committed, err = readMarker(s.pebble, appliedKey); err != nil {
 		return err
 	}
 	if s.trimmed, err = readMarker(s.pebble, trimPointKey); err != nil {
 		return err
 	}
+	return errors.Join(s.loadLeadingNoOps(), decodeValue(s.pebble, copyKey, &s.copy), s.loadOverlay())
+}
+
+func (s *Store) loadLeadingNoOps() error {
 	lastNoOp, err := readMarker(s.pebble, leadingNoOpsKey)
-	if err != nil {
-		return err
-	}
 	s.leadingNoOpCount.Store(uint64(lastNoOp))
-	// An interrupted commitInParts is durable from its records on.
-	return s.scanRecordsAfter(s.committed, func(record *keyspace.Record) error {
-		s.committed = record.Index
-		return nil
-	})
+	return err
 }
 
 func newPebbleOptions(fs vfs.FS) *pebble.Options {
@@ -218,7 +274,9 @@ func (s *Store) commitBatch(batch *pebble.Batch, options *pebble.WriteOptions, b
 	if buildErr != nil {
 		return errors.Join(buildErr, batch.Close())
 	}
+	s.startedWriteCount.Add(1)
 	err := batch.Commit(options)
+	s.endedWriteCount.Add(1)
 	if stats := batch.CommitStats(); stats.TotalDuration >= slowCommitDuration {
 		s.logger.Warn("a commit to the origin's disk was slow", "duration", stats.TotalDuration, "sync_wait", stats.CommitWaitDuration,
 			"wal_rotation", stats.WALRotationDuration, "memtable_stall", stats.MemTableWriteStallDuration, "level0_stall", stats.L0ReadAmpWriteStallDuration)

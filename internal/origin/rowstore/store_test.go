@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestar/internal/origin"
 )
@@ -39,4 +40,27 @@ func TestSlowCommitIsLoggedWithItsCause(t *testing.T) {
 	if err := json.Unmarshal(output.Bytes(), &record); err != nil || record.Duration < 2*slowCommitDuration || record.SyncWait == 0 {
 		t.Fatalf("log = %q with error %v, expected one record with a sync_wait and a duration of at least %v", output.String(), err, 2*slowCommitDuration)
 	}
+}
+
+// An inactive replica asks while its follower commits.
+func TestConcurrentCommitIsNotTakenForAnEarlierRelease(t *testing.T) {
+	fs := vfs.NewMem()
+	createTestStore(t, fs)
+	store := openTestStore(t, fs)
+	var commits errgroup.Group
+	var isFinished atomic.Bool
+	commits.Go(func() (err error) {
+		defer isFinished.Store(true)
+		for index := 0; index < 2000 && err == nil; index++ {
+			_, err = store.Commit(nil, CommitOptions{State: []byte{byte(index)}})
+		}
+		return err
+	})
+	for !isFinished.Load() {
+		if isOutdated, err := store.HasStateOfEarlierRelease(); isOutdated || err != nil {
+			t.Errorf("HasStateOfEarlierRelease = %v, %v, expected false", isOutdated, err)
+			break
+		}
+	}
+	requireNoError(t, commits.Wait())
 }

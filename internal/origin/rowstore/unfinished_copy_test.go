@@ -123,6 +123,7 @@ func requireFinishedCopyIsCompleteOrRefused(t *testing.T, source, target *vfs.Me
 // The earlier copy has 1 row, and the source 3. Only the log can show that the earlier copy is outdated.
 func TestUnfinishedCopyIsRefusedOrEqualsOneOfItsSources(t *testing.T) {
 	testsize.SkipIfShort(t)
+	t.Parallel()
 	for _, isUpgraded := range []bool{false, true} {
 		source := vfs.NewCrashableMem()
 		createTestStore(t, source)

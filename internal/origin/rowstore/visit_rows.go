@@ -43,6 +43,7 @@ func (s *Store) readBySlot(keys [][]byte) ([]heldRow, error) {
 		order[index] = uint64(keyspace.GetSlot(key))<<32 | uint64(index)
 	}
 	slices.Sort(order)
+	pending, removedThrough := s.overlay.findRows(keys) // This precedes the iterator, as in ReadRow.
 	iterator, err := s.pebble.NewIter(nil)
 	if err != nil {
 		return nil, err
@@ -51,8 +52,13 @@ func (s *Store) readBySlot(keys [][]byte) ([]heldRow, error) {
 	var rowKey []byte
 	for ; len(order) > 0 && err == nil; order = order[1:] {
 		slot, index := keyspace.Slot(order[0]>>32), uint32(order[0])
-		rowKey = AppendRowKey(rowKey[:0], slot, keys[index])
-		rows[index], err = seekRow(iterator, rowKey)
+		if pending[index] != nil {
+			rows[index].Row = pending[index].Row
+		} else {
+			rowKey = AppendRowKey(rowKey[:0], slot, keys[index])
+			rows[index], err = seekRow(iterator, rowKey)
+		}
+		rows[index].Row = hideRemovedRow(rows[index].Row, removedThrough)
 	}
 	return rows, errors.Join(err, iterator.Close())
 }

@@ -60,6 +60,9 @@ type Page struct {
 // SetOverhead sets PageSize.Overhead for the next page. A source whose overhead leaves it no row of PageQuery.MaxRowCount returns an empty page.
 func (p *Page) SetOverhead(rowCount int) { p.overhead = rowCount }
 
+// GetOverhead returns the argument of SetOverhead.
+func (p *Page) GetOverhead() int { return p.overhead }
+
 // CountRows returns the number of calls of AddRow.
 func (p *Page) CountRows() int { return p.rowCount }
 

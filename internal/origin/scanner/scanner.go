@@ -30,6 +30,8 @@ const (
 type Host interface {
 	// CheckReady returns an error unless the origin may answer.
 	CheckReady() error
+	// CheckNotStandby returns an error if the store follows another origin's commits.
+	CheckNotStandby() error
 	// GetCommitted returns the last record that was passed to RecordCommit.
 	GetCommitted() keyspace.Offset
 	// GetSequenced returns the last index that is committed in the log.
@@ -77,6 +79,9 @@ func (s *Scanner) isActive() bool { return s.scan != nil && s.env.Now() < s.scan
 
 // RenewScan starts, resumes or continues a scan for status.WarmLease. A request for the family of the active scan joins it.
 func (s *Scanner) RenewScan(request status.WarmRequest) (status.OriginScan, error) {
+	if err := s.Host.CheckNotStandby(); err != nil {
+		return status.OriginScan{}, err
+	}
 	estimatedRowCount, err := s.Source.EstimateRows(request.Family)
 	switch {
 	case err != nil:
@@ -96,6 +101,12 @@ func (s *Scanner) RenewScan(request status.WarmRequest) (status.OriginScan, erro
 	s.scheduleTick()
 	return s.scan.buildStatus(estimatedRowCount), nil
 }
+
+// Reset forgets the scan and its rows, which the log may never commit.
+func (s *Scanner) Reset() { s.scan, s.queue = nil, permitQueue{} }
+
+// IsReading reports whether a page is being read.
+func (s *Scanner) IsReading() bool { return s.isReading }
 
 // PauseScan ends the lease of the scan with this ID.
 func (s *Scanner) PauseScan(id wire.ScanID) {
@@ -167,7 +178,7 @@ func (s *Scanner) handleTick() {
 
 // releaseRows frees the memory of a paused scan.
 func (s *Scanner) releaseRows() {
-	if s.scan.pass != nil {
+	if s.scan != nil && s.scan.pass != nil {
 		s.scan.pass.rewind()
 	}
 }

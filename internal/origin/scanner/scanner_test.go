@@ -289,6 +289,7 @@ func TestBufferedRowsAreReadAgainAfterADiscard(t *testing.T) {
 }
 
 func TestBufferedRowsAreReadAgainAfterTooManyChanges(t *testing.T) {
+	testsize.SkipIfShort(t)
 	o, s := startWithBufferedRows(t)
 	for item := range maxChangeCount + 1 {
 		o.commit(formatKey(item), keyspace.KindInvalidated)
@@ -330,3 +331,5 @@ func TestInvalidPartitionsCloseTheConnection(t *testing.T) {
 		}
 	}
 }
+
+func (*testOrigin) CheckNotStandby() error { return nil }

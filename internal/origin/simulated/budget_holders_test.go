@@ -34,7 +34,7 @@ func (h *harness) createLog(budget int) {
 	start, err := rowstore.BindLog(h.fs, testDirectory, testLogID+2)
 	requireNoError(h.t, err)
 	requireNoError(h.t, rowstore.AccessSettings(h.fs, testDirectory, 0, func(store origin.SettingsStore) error {
-		return origin.SetStoredBudget(store, 0, h.options.Budget, budget, h.options.StartedAt.Add(h.world.GetElapsed()))
+		return origin.SetStoredBudget(store, 0, h.options.Budget, budget, h.options.GetWallTime())
 	}))
 	h.restoreBackup(h.fs, keyspace.Offset{LogID: testLogID + 2, Index: start})
 }
@@ -76,7 +76,7 @@ func TestNodeKeepsALoweredBudgetThroughTwoRestores(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := startHarness(t, nil)
 			node := h.world.Start(rpc.Address{Region: "r0", HostPort: "node:1"})
-			node.Do(func() { writelink.New(node, rpc.NewLinkGroup(node), originAddress, time.Second, writelink.Callbacks{}) })
+			node.Do(func() { writelink.New(node, []rpc.Address{originAddress}, time.Second, writelink.Callbacks{}) })
 			var disks [2]*vfs.MemFS
 			var heads [2]keyspace.Offset
 			for index := range disks {

@@ -5,6 +5,7 @@ package simulated
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,10 +21,17 @@ const storeKind = "simulated"
 // Database implements origin.Backend.
 type Database struct {
 	*rowstore.Store
-	dataset dataset.Dataset
+	origin.Stateless
+	// dataset is decoded from base. A replica that has started empty gets it from the active one.
+	dataset      dataset.Dataset
+	base         string
+	baseKeyCount atomic.Uint64
 }
 
-var _ origin.Backend = (*Database)(nil)
+var (
+	_ origin.Backend    = (*Database)(nil)
+	_ origin.Replicated = (*Database)(nil)
+)
 
 // storedDataset is the base of the store's description.
 type storedDataset dataset.Dataset
@@ -56,14 +64,36 @@ func Open(fs vfs.FS, directory string, options rowstore.Options) (*Database, err
 		return nil, err
 	}
 	d := &Database{Store: store}
-	if err := wire.Decode([]byte(store.Base), (*storedDataset)(&d.dataset)); err != nil {
-		return nil, errors.Join(fmt.Errorf("decode the base data set in %s: %w", directory, err), store.Close())
+	if err := d.loadDataset(); err != nil {
+		return nil, errors.Join(fmt.Errorf("%w in %s", err, directory), store.Close())
 	}
 	return d, nil
 }
 
+func (d *Database) loadDataset() error {
+	if d.base == d.Base {
+		return nil
+	}
+	if err := wire.Decode([]byte(d.Base), (*storedDataset)(&d.dataset)); err != nil {
+		return fmt.Errorf("decode the base data set: %w", err)
+	}
+	d.base = d.Base
+	d.baseKeyCount.Store(d.dataset.CountKeys())
+	return nil
+}
+
+// Activate implements origin.Replicated.
+func (d *Database) Activate(wire.OriginEpoch) error { return d.loadDataset() }
+
 // Commit implements origin.Backend.
 func (d *Database) Commit(writes []origin.Write) ([]origin.Batch, error) {
+	if hasCondition(writes) {
+		return d.commitConditionally(writes)
+	}
+	return d.commitWrites(writes)
+}
+
+func (d *Database) commitWrites(writes []origin.Write) ([]origin.Batch, error) {
 	return d.Store.Commit(writes, rowstore.CommitOptions{HasValue: func(key []byte) (bool, error) {
 		row, err := d.ReadRow(key)
 		return row.Kind == keyspace.KindValue, err

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -36,7 +37,7 @@ func TestHungSyncIsVisibleWhileItHangs(t *testing.T) {
 	logLoop, loop, registry := startLoop(t), startLoop(t), prometheus.NewRegistry()
 	log := &mockLog{head: keyspace.Offset{LogID: testLogID}, onCommit: func(keyspace.Record) {}}
 	log.leader = &mockReplica{log: log, env: logLoop, isLeader: true}
-	o, err := Start(loop, host.Options{FS: fs, Directory: testDirectory, OnDiskStall: func(error) { isReported.Store(true) }, Options: origin.Options{
+	o, err := Start(loop, host.Options{GetWallTime: time.Now, FS: fs, Directory: testDirectory, OnDiskStall: func(error) { isReported.Store(true) }, Options: origin.Options{
 		Logs: []rpc.Address{serveOnLoopback(t, logLoop, log.leader)}, Budget: 1, Logger: discardLogger, Registerer: registry, OnFatal: func(err error) { t.Error(err) },
 	}})
 	requireNoError(t, err)

@@ -26,7 +26,8 @@ func newRaftHarness(t *testing.T) (h *harness, restartReplica func(index int, ve
 		h.replicaProcesses[index], process.VersionLimit = process, versionLimit
 		process.Do(func() {
 			replica, err := changelog.NewReplica(process, changelog.Options{
-				FS: disks[index], Directory: "/log", Replicas: h.options.Logs, ReplicaIndex: index, GetWallTime: time.Now, OnFailure: func(err error) { t.Fatal(err) },
+				FS: disks[index], Directory: "/log", DirectoryLockID: 1, Replicas: h.options.Logs, ReplicaIndex: index, GetWallTime: time.Now, OnFailure: func(err error) { t.Fatal(err) },
+				RetentionBytes: h.logRetentionBytes,
 			})
 			requireNoError(t, err)
 			process.Listen(replica)
@@ -52,6 +53,7 @@ func startRaftHarness(t *testing.T) *harness {
 func (h *harness) copyOrigin() *harness {
 	copied := &harness{t: h.t, world: h.world, fs: h.fs.CrashClone(vfs.CrashCloneCfg{}), options: h.options, clientCount: 100}
 	copied.options.Address, copied.options.OnFatal = "copy:1", func(cause error) { copied.failure = cause }
+	copied.options.LockID = h.options.LockID + 1
 	h.t.Cleanup(copied.stopOrigin)
 	return copied
 }
@@ -274,6 +276,35 @@ func TestSuccessorGrantsNoShareWhileItsPredecessorReads(t *testing.T) {
 	second.waitUntil(3*time.Second, "the successor granted shares", func() bool { return holder.countPermits() > 0 })
 	if reply := reader.readKey("price:{1}"); reply.Kind != 0 {
 		t.Fatalf("the first origin's read is %+v, expected a refusal once the successor has granted %d permits", reply, holder.countPermits())
+	}
+}
+
+// Only the holder of a resumed share knows which of its reads the predecessor may still decode.
+func TestResumedShareKeepsItsHolderWhileThePredecessorReads(t *testing.T) {
+	first := startRaftHarness(t)
+	suspended := first.startClient().joinShares(0, 1)
+	var runID uint64
+	suspended.onReply = func(message wire.Message) {
+		if state, isState := message.(*wire.ShareState); isState {
+			runID = state.SuspendedRunID
+		}
+	}
+	second := first.copyOrigin()
+	first.process.Do(first.origin.BeginDrain)
+	first.waitUntil(time.Second, "the suspension", func() bool { return runID != 0 })
+	first.cutFromLog()
+	first.replicaProcesses[0].ResetConnectionsTo(first.getAddress())
+	second.takeOver()
+	servers := []*client{second.startClient(), second.startClient()}
+	for index, server := range servers {
+		server.query = &wire.ShareQuery{ServerIndex: index, ServerCount: 2, SuspendedRunID: runID, SuspendedShares: 1 << index}
+		rpc.Repeat(server.process, wire.ShareQueryInterval, server.sendQuery)
+	}
+	second.waitUntil(time.Second, "the resumptions", func() bool { return servers[0].countPermits() > 0 && servers[1].countPermits() > 0 })
+	servers[0].process.Kill()
+	second.waitUntil(3*time.Second, "the move of share 0", func() bool { return servers[1].shares[0].IsHeld })
+	if reply := suspended.readKey("price:{1}"); reply.Kind != 0 {
+		t.Fatalf("the first origin's read is %+v, expected a refusal once share 0 has another holder", reply)
 	}
 }
 

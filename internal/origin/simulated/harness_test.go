@@ -54,6 +54,13 @@ type harness struct {
 	world   *rpctest.World
 	fs      *vfs.MemFS
 	options host.Options
+	// listenAddress, unless zero, replaces the origin's configured address. wrapDisk may be nil.
+	listenAddress rpc.Address
+	wrapDisk      func(vfs.FS) vfs.FS
+	// logRetentionBytes applies to the Raft replicas that start next.
+	logRetentionBytes int64
+	// afterDo, unless nil, runs after each turn that the origin starts from outside the turns.
+	afterDo func()
 
 	process *rpctest.Process
 	origin  *Origin
@@ -71,8 +78,9 @@ func newHarness(t *testing.T, seed uint64) *harness {
 	h := &harness{t: t, world: rpctest.NewWorld(seed), fs: vfs.NewCrashableMem()}
 	h.log = &mockLog{head: keyspace.Offset{LogID: testLogID}, commitDelay: 60 * time.Millisecond}
 	h.log.onCommit = func(record keyspace.Record) { h.records = append(h.records, record) }
-	h.options = host.Options{Directory: testDirectory, InlineLimit: 64, StartedAt: time.UnixMilli(1e6), Options: origin.Options{
-		Budget: 1200, Latency: time.Millisecond, Logger: discardLogger, OnFatal: func(cause error) { h.failure = cause },
+	getWallTime := func() time.Time { return time.UnixMilli(1e6).Add(h.world.GetElapsed()) }
+	h.options = host.Options{Directory: testDirectory, InlineLimit: 64, GetWallTime: getWallTime, Options: origin.Options{
+		LockID: 1, Budget: 1200, Latency: time.Millisecond, Logger: discardLogger, OnFatal: func(cause error) { h.failure = cause },
 	}}
 	for index := range h.replicas {
 		h.options.Logs = append(h.options.Logs, rpc.Address{Region: fmt.Sprint("r", index), HostPort: "log:1"})
@@ -102,22 +110,33 @@ func (h *harness) startReplica(index int) {
 
 // delayedEnv lets turns run between the end of blocking work and its completion,
 // as they do while Pebble syncs a batch that is already visible.
-type delayedEnv struct{ *rpctest.Process }
+type delayedEnv struct {
+	*rpctest.Process
+	h *harness
+}
+
+func (e delayedEnv) Do(callback func()) {
+	if e.Process.Do(callback); e.h.afterDo != nil {
+		e.h.afterDo()
+	}
+}
 
 func (e delayedEnv) Go(work, done func()) {
 	e.Process.Go(work, func() { e.After(time.Duration(e.Random().Int64N(int64(2*time.Millisecond))), done) })
 }
 
 func (h *harness) getAddress() rpc.Address {
-	return rpc.Address{Region: originAddress.Region, HostPort: cmp.Or(h.options.Address, originAddress.HostPort)}
+	return cmp.Or(h.listenAddress, rpc.Address{Region: originAddress.Region, HostPort: cmp.Or(h.options.Address, originAddress.HostPort)})
 }
 
 func (h *harness) startOrigin() {
 	h.process, h.options.FS = h.world.Start(h.getAddress()), h.fs
 	options := h.options
-	options.StartedAt = options.StartedAt.Add(h.world.GetElapsed())
+	if h.wrapDisk != nil {
+		options.FS = h.wrapDisk(h.fs)
+	}
 	var err error
-	h.origin, err = Start(delayedEnv{h.process}, options)
+	h.origin, err = Start(delayedEnv{h.process, h}, options)
 	requireNoError(h.t, err)
 	h.process.Listen(h.origin)
 }

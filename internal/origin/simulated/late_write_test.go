@@ -17,7 +17,7 @@ func TestWriteThatArrivesAfterItsDeadlineIsNotApplied(t *testing.T) {
 		h := startHarness(t, nil)
 		other, senderAddress := h.startClient().joinShares(0, 1), rpc.Address{Region: "r1", HostPort: "sender:1"}
 		sender := h.world.Start(senderAddress)
-		link := writelink.New(sender, rpc.NewLinkGroup(sender), other.link.GetAddress(), time.Second, writelink.Callbacks{
+		link := writelink.New(sender, []rpc.Address{other.link.GetAddress()}, time.Second, writelink.Callbacks{
 			OnSequenced: func(writelink.Write, *wire.WriteReply) {}, OnFailure: func(*frontend.Request, frontend.Result) {},
 		})
 		rpc.Repeat(sender, flow.WheelResolution, func() { link.HandleTick(sender.Now()) })

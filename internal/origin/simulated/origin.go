@@ -5,7 +5,6 @@ import (
 
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin/host"
-	"example.com/lodestar/internal/origin/rowstore"
 )
 
 // Origin is a running simulated origin.
@@ -19,13 +18,12 @@ type Origin struct {
 // Start opens the database and starts the server in env. It is called outside
 // the turns.
 func Start(env rpc.Env, options host.Options) (*Origin, error) {
-	database, err := Open(options.FS, options.Directory, rowstore.Options{InlineLimit: options.InlineLimit, Logger: options.Logger})
+	database, err := Open(options.FS, options.Directory, options.GetStoreOptions())
 	if err != nil {
 		return nil, err
 	}
 	o := &Origin{fs: options.FS, database: database}
-	keyCount := uint64(options.Shard.GetPart(int(database.dataset.CountKeys())))
-	options.CountKeys = func() uint64 { return keyCount }
+	options.CountKeys = func() uint64 { return uint64(options.Shard.GetPart(int(database.baseKeyCount.Load()))) }
 	options.ScanSource = database
 	if o.Host, err = host.Start(env, options, database.Store, database, o.exportRunning); err != nil {
 		return nil, err

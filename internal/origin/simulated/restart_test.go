@@ -9,6 +9,7 @@ import (
 	iofs "io/fs"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -22,6 +23,7 @@ import (
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/rowstore"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func TestOpenRequiresBoundDatabase(t *testing.T) {
@@ -211,6 +213,8 @@ func TestBindLogDiscardsOutboxAndKeepsRows(t *testing.T) {
 
 // TestHistoryUnderFaults checks I1 and I2 for every reply against the final log.
 func TestHistoryUnderFaults(t *testing.T) {
+	testsize.SkipIfShort(t)
+	t.Parallel()
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
@@ -375,4 +379,21 @@ func TestLoweringToTheConfiguredBudgetAwaitsTheLogAfterARestart(t *testing.T) {
 	}
 	h.log.setLeader(h.replicas[0])
 	h.waitUntil(time.Second, "the lowering was in the log", func() bool { return !h.origin.GetStatus(false).Origin.IsBudgetAwaitingLog })
+}
+
+// The audits of replicas are summed, so none may be early by the time that its store took to open.
+func TestAuditStartsAtTheWallClockTimeAfterASlowStart(t *testing.T) {
+	h := startHarness(t, nil)
+	h.stopOrigin()
+	var delay sync.Once
+	h.wrapDisk = func(disk vfs.FS) vfs.FS {
+		return errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+			delay.Do(func() { h.world.Run(300 * time.Millisecond) })
+			return nil
+		}))
+	}
+	h.startOrigin()
+	if actual, expected := h.origin.Audit.GetReport(0).StartedUnixMS, 1e6+h.world.GetElapsed().Milliseconds(); actual != expected {
+		t.Fatalf("the audit starts at %d ms, expected %d", actual, expected)
+	}
 }

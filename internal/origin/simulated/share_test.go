@@ -121,6 +121,7 @@ func startGreedyServer(h *harness, serverIndex int) *client {
 }
 
 func TestBudgetHoldsUnderFaults(t *testing.T) {
+	t.Parallel()
 	const budget = 30
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -174,4 +175,25 @@ func TestShareOfAnotherRunIsNotResumed(t *testing.T) {
 	c.query = &wire.ShareQuery{ServerCount: 1, SuspendedRunID: 2, SuspendedShares: 1} // Run IDs are odd.
 	c.sendQuery()
 	h.waitUntil(time.Second, "the client had a share state", func() bool { return len(c.shares) > 0 })
+}
+
+func TestSharesStayInThePreferredRegionThatHasAServer(t *testing.T) {
+	h := startHarness(t, nil)
+	var servers []*client
+	for _, rank := range []int{2, 1, 1, 0} {
+		server := h.startClient()
+		server.query = &wire.ShareQuery{ServerIndex: len(servers) % 2, ServerCount: 2, RegionRank: rank}
+		rpc.Repeat(server.process, wire.ShareQueryInterval, server.sendQuery)
+		servers = append(servers, server)
+	}
+	h.world.Run(time.Second)
+	requirePermits(t, servers, 0, 0, 0, 1200)
+	servers[3].process.Pause()
+	h.world.Run(time.Second)
+	requirePermits(t, servers[:3], 0, 600, 600)
+	servers[3].process.Resume()
+	h.world.Run(time.Second)
+	requirePermits(t, servers, 0, 300, 300, 600)
+	h.world.Run(time.Second)
+	requirePermits(t, servers, 0, 0, 0, 1200)
 }

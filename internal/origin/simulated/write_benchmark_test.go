@@ -55,7 +55,7 @@ func startDiskOrigin(b *testing.B, base dataset.Dataset) (*Origin, rpc.Address) 
 	logLoop, originLoop := startLoop(b), startLoop(b)
 	log := &mockLog{head: keyspace.Offset{LogID: testLogID}, commitDelay: 60 * time.Millisecond, onCommit: func(keyspace.Record) {}}
 	log.leader = &mockReplica{log: log, env: logLoop, isLeader: true}
-	o, err := Start(originLoop, host.Options{FS: vfs.Default, Directory: directory, InlineLimit: 4096, Options: origin.Options{
+	o, err := Start(originLoop, host.Options{GetWallTime: time.Now, FS: vfs.Default, Directory: directory, InlineLimit: 4096, Options: origin.Options{
 		Logs: []rpc.Address{serveOnLoopback(b, logLoop, log.leader)}, Budget: 1, Logger: discardLogger, OnFatal: func(err error) { b.Error(err) },
 	}})
 	requireNoError(b, err)

@@ -10,6 +10,7 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin/host"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func TestWriteIsAcknowledgedOnlyWhenSequenced(t *testing.T) {
@@ -95,6 +96,8 @@ func TestOversizedWriteIsRefused(t *testing.T) {
 }
 
 func TestFullBacklogRefusesWithoutApplying(t *testing.T) {
+	testsize.SkipIfShort(t)
+	t.Parallel()
 	for _, test := range []struct{ writeCount, valueBytes int }{{40_000, 1}, {70, keyspace.MaxValueBytes}} {
 		h := startHarness(t, nil)
 		c := h.startClient()

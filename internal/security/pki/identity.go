@@ -2,13 +2,12 @@ package pki
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
-	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 )
@@ -28,19 +27,24 @@ type Identity struct {
 	ExpiresAt time.Time
 	// Authorities are the trusted ones.
 	Authorities []*x509.Certificate
-	// RoleAuthorityName and ServerAuthorityName name the signers of the two certificates.
-	RoleAuthorityName, ServerAuthorityName string
+	// RoleAuthority and ServerAuthority are the trusted ends of the two certificates' chains.
+	RoleAuthority, ServerAuthority *x509.Certificate
 }
 
 // IsTrusted reports whether authority is one of Authorities.
 func (i *Identity) IsTrusted(authority *x509.Certificate) bool {
-	return slices.ContainsFunc(i.Authorities, authority.Equal)
+	return slices.ContainsFunc(i.Authorities, func(trusted *x509.Certificate) bool { return IsSameAuthority(trusted, authority) })
+}
+
+// IsSameAuthority also holds for a renewed certificate of an authority that has kept its key.
+func IsSameAuthority(a, b *x509.Certificate) bool {
+	return bytes.Equal(a.RawSubject, b.RawSubject) && bytes.Equal(a.RawSubjectPublicKeyInfo, b.RawSubjectPublicKeyInfo)
 }
 
 // LoadIdentity reads directory, and checks that its certificates are valid, are
 // signed by an authority that it trusts, and belong to role.
 func LoadIdentity(directory string, role Role) (*Identity, error) {
-	authorities, err := loadAuthorities(filepath.Join(directory, TrustFileName))
+	authorities, err := loadAuthorities(FindTrustPath(directory))
 	if err != nil {
 		return nil, err
 	}
@@ -53,10 +57,14 @@ func LoadIdentity(directory string, role Role) (*Identity, error) {
 
 // LoadIdentityWithTrust is LoadIdentity with trust instead of the directory's ca.pem. It sets no Authorities.
 func LoadIdentityWithTrust(directory string, role Role, trust *x509.CertPool) (*Identity, error) {
-	rolePair, roleExpiry, roleError := loadPair(filepath.Join(directory, RoleCertificateFileName), role.getDNSName(), trust)
-	serverPair, serverExpiry, serverError := loadPair(filepath.Join(directory, ServerCertificateFileName), ServerName, trust)
-	if err := errors.Join(roleError, serverError); err != nil {
+	rolePaths, serverPaths := findPairPaths(directory)
+	rolePair, roleChain, roleError := loadPair(rolePaths, role.getDNSName(), trust, x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
+	serverPair, serverChain, serverError := loadPair(serverPaths, ServerName, trust, x509.ExtKeyUsageServerAuth)
+	if err := cmp.Or(roleError, serverError); err != nil {
 		return nil, err
+	}
+	if err := role.checkCertificate(rolePair.Leaf); err != nil {
+		return nil, fmt.Errorf("%s: %w", rolePaths.certificate, err)
 	}
 	identity := &Identity{
 		// A restarted process holds no session tickets, so they would only add work. Full-size
@@ -71,9 +79,9 @@ func LoadIdentityWithTrust(directory string, role Role, trust *x509.CertPool) (*
 			Certificates: []tls.Certificate{serverPair},
 		},
 		RPCClients: map[Role]*tls.Config{},
-		ExpiresAt:  slices.MinFunc([]time.Time{roleExpiry, serverExpiry}, time.Time.Compare),
+		ExpiresAt:  slices.MinFunc(slices.Concat(roleChain, serverChain), func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter,
 
-		RoleAuthorityName: rolePair.Leaf.Issuer.CommonName, ServerAuthorityName: serverPair.Leaf.Issuer.CommonName,
+		RoleAuthority: roleChain[len(roleChain)-1], ServerAuthority: serverChain[len(serverChain)-1],
 	}
 	for _, serverRole := range Roles {
 		client := identity.RPCServer.Clone()
@@ -84,19 +92,31 @@ func LoadIdentityWithTrust(directory string, role Role, trust *x509.CertPool) (*
 	return identity, nil
 }
 
-func loadPair(path, dnsName string, trust *x509.CertPool) (pair tls.Certificate, expiresAt time.Time, err error) {
-	content, err := os.ReadFile(path)
+// loadPair also returns the certificate's chain, which is valid for dnsName and for each of usages.
+func loadPair(paths pairPaths, dnsName string, trust *x509.CertPool, usages ...x509.ExtKeyUsage) (pair tls.Certificate, chain []*x509.Certificate, err error) {
+	certificatePEM, err := os.ReadFile(paths.certificate)
+	keyPEM := certificatePEM
+	if err == nil && paths.key != paths.certificate {
+		keyPEM, err = os.ReadFile(paths.key)
+	}
 	if err != nil {
-		return pair, expiresAt, err
+		return pair, nil, err
 	}
-	if pair, err = tls.X509KeyPair(content, content); err != nil {
-		return pair, expiresAt, fmt.Errorf("%s: %w", path, err)
+	if pair, err = tls.X509KeyPair(certificatePEM, keyPEM); err != nil {
+		return pair, nil, fmt.Errorf("%s: %w", paths.certificate, err)
 	}
-	chains, err := pair.Leaf.Verify(x509.VerifyOptions{DNSName: dnsName, Roots: trust})
+	intermediates, err := x509.ParseCertificates(bytes.Join(pair.Certificate[1:], nil))
 	if err != nil {
-		return pair, expiresAt, fmt.Errorf("%s: %w", path, err)
+		return pair, nil, fmt.Errorf("%s: %w", paths.certificate, err)
 	}
-	return pair, slices.MinFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter, nil
+	for _, usage := range usages {
+		chains, err := pair.Leaf.Verify(x509.VerifyOptions{DNSName: dnsName, Roots: trust, Intermediates: newCertPool(intermediates), KeyUsages: []x509.ExtKeyUsage{usage}})
+		if err != nil {
+			return pair, nil, fmt.Errorf("%s, for the usage %v: %w", paths.certificate, usage, err)
+		}
+		chain = chains[0]
+	}
+	return pair, chain, nil
 }
 
 // LoadTrust reads the authorities in path. A partly written file is an error.

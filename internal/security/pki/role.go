@@ -4,6 +4,7 @@ package pki
 
 import (
 	"crypto/x509"
+	"fmt"
 	"slices"
 )
 
@@ -36,14 +37,20 @@ const (
 
 func (r Role) getDNSName() string { return string(r) + ".role." + ServerName }
 
-// GetCertificateRole returns the role that a verified certificate names, or "".
+// GetCertificateRole returns the role that a verified certificate names, or "" if it names none or several.
 func GetCertificateRole(certificate *x509.Certificate) Role {
-	for _, role := range Roles {
-		if slices.Equal(certificate.DNSNames, []string{role.getDNSName()}) {
-			return role
-		}
+	named := slices.DeleteFunc(slices.Clone(Roles), func(role Role) bool { return !slices.Contains(certificate.DNSNames, role.getDNSName()) })
+	if len(named) != 1 {
+		return ""
 	}
-	return ""
+	return named[0]
+}
+
+func (r Role) checkCertificate(certificate *x509.Certificate) error {
+	if GetCertificateRole(certificate) != r {
+		return fmt.Errorf("the certificate's DNS names are %q, expected %s and no other role's", certificate.DNSNames, r.getDNSName())
+	}
+	return nil
 }
 
 // ServesKeys reports whether clients read and write keys at a process of the role.

@@ -30,6 +30,7 @@ const (
 	signingKeyFileName     = "signing-key.pem"
 	previousKeyFileName    = "previous-signing-key.pem"
 	tokenFileName          = "token"
+	permitFileName         = "bootstrap-permit"
 )
 
 // Directory is the path of a secrets directory.
@@ -46,10 +47,23 @@ func (d Directory) getPath(names ...string) string {
 func (d Directory) GetRolePath(role pki.Role) string { return d.getPath(string(role)) }
 
 // GetTrustPath returns the file of authorities that a client trusts.
-func (d Directory) GetTrustPath() string { return d.getPath(operatorDirectoryName, pki.TrustFileName) }
+func (d Directory) GetTrustPath() string { return pki.FindTrustPath(d.getPath(operatorDirectoryName)) }
 
 // GetTokenPath returns the file that holds the operator's token.
 func (d Directory) GetTokenPath() string { return d.getPath(operatorDirectoryName, tokenFileName) }
+
+// GetBootstrapPermitPath returns the file that allows one lodestar bootstrap, which removes it.
+func (d Directory) GetBootstrapPermitPath() string {
+	return d.getPath(operatorDirectoryName, permitFileName)
+}
+
+// CreateWithPermit is Create for a fleet that has no log yet.
+func (d Directory) CreateWithPermit(hosts Hosts) error {
+	if err := d.Create(hosts); err != nil {
+		return err
+	}
+	return fileutil.WriteFile(d.GetBootstrapPermitPath(), []byte("This fleet has never had a log. lodestar bootstrap removes this file; keep no copy.\n"))
+}
 
 // Create creates the directory, atomically. If it exists, the error wraps fs.ErrExist.
 func (d Directory) Create(hosts Hosts) error {
@@ -114,7 +128,7 @@ func (d Directory) IssueRoleDirectory(role pki.Role, hosts []string, validity ti
 func (d Directory) runLocked(change func() error) error {
 	lock, err := os.Open(d.getPath(authorityDirectoryName))
 	if err != nil {
-		return fmt.Errorf("%w: run this command where lodestar init ran", err)
+		return fmt.Errorf("%w: run this command on the machine that has secrets/authority, from lodestar certs init", err)
 	}
 	defer lock.Close()
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {

@@ -24,7 +24,7 @@ func (d Directory) getGatewayTokenPath() string {
 func (d Directory) ReadGatewayToken() (string, error) {
 	token, err := ReadSecret(d.getGatewayTokenPath())
 	if errors.Is(err, fs.ErrNotExist) {
-		return "", fmt.Errorf("%w: lodestar certs renew creates it, on the machine on which lodestar init ran", err)
+		return "", fmt.Errorf("%w: lodestar certs renew creates it, on the machine that has secrets/authority", err)
 	}
 	return token, err
 }

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 func TestIssuedDirectoryFollowsStepsOfRotation(t *testing.T) {
+	testsize.SkipIfShort(t)
 	directory, outputDirectory := createDirectory(t), t.TempDir()
 	readTrust := func() *x509.CertPool {
 		content, err := os.ReadFile(directory.GetTrustPath())

@@ -12,9 +12,10 @@ import (
 
 // Audit is one reply of the origin's GET /v1/audit.
 type Audit struct {
-	// Shard is the index of the origin's shard. An AuditCollector sets it.
-	Shard int `json:"shard"`
-	// StartedUnixMillis identifies the origin process within its shard.
+	// Shard is the index of the origin's shard, and Replica its index in that. An AuditCollector sets them.
+	Shard   int `json:"shard"`
+	Replica int `json:"replica,omitempty"`
+	// StartedUnixMillis identifies a process of that replica.
 	StartedUnixMillis int64 `json:"started_unix_ms"`
 	Budget            int64 `json:"budget"`
 	ReadsTotal        int64 `json:"reads_total"`
@@ -61,11 +62,11 @@ type auditSample struct{ unixMillis, count int64 }
 // of one process count a millisecond once, at the higher count, because the
 // earlier audit may have been taken during it.
 func mergeAudits(audits []Audit) []auditSample {
-	type processMillisecond struct{ shard, started, unixMillis int64 }
+	type processMillisecond struct{ shard, replica, started, unixMillis int64 }
 	processCounts := make(map[processMillisecond]int64)
 	for _, audit := range audits {
 		for _, pair := range audit.ReadsPerMillisecond {
-			key := processMillisecond{int64(audit.Shard), audit.StartedUnixMillis, pair[0]}
+			key := processMillisecond{int64(audit.Shard), int64(audit.Replica), audit.StartedUnixMillis, pair[0]}
 			processCounts[key] = max(processCounts[key], pair[1])
 		}
 	}

@@ -16,7 +16,7 @@ import (
 
 const auditTimeout = 5 * time.Second
 
-// AuditCollector gathers the audits of every shard's successive origin processes on one time
+// AuditCollector gathers the audits of every origin replica's successive processes on one time
 // base. Each process counts from its own wall-clock reading, so two of them may
 // disagree by any amount. The collector shifts each process's audit by one
 // constant, which keeps its windows exact. The error between two processes is
@@ -26,8 +26,7 @@ type AuditCollector struct {
 	// Client fetches the audits. Set it before the first call.
 	Client *http.Client
 
-	// httpAddrs is indexed by shard.
-	httpAddrs []string
+	sources []AuditSource
 	// base anchors the local monotonic clock.
 	base time.Time
 
@@ -44,47 +43,53 @@ type auditedProcess struct {
 	roundTrip   time.Duration
 }
 
-// NewAuditCollector returns a collector for the origins at httpAddrs, a host and port for each shard.
-func NewAuditCollector(httpAddrs ...string) *AuditCollector {
-	return &AuditCollector{Client: http.DefaultClient, httpAddrs: httpAddrs, base: time.Now()}
+// AuditSource is one origin replica.
+type AuditSource struct {
+	Shard, Replica int
+	HTTPAddr       string
 }
 
-// FetchAudit calls FetchShardAudit for all shards at once.
+// NewAuditCollector returns a collector for sources.
+func NewAuditCollector(sources ...AuditSource) *AuditCollector {
+	return &AuditCollector{Client: http.DefaultClient, sources: sources, base: time.Now()}
+}
+
+// FetchAudit calls FetchSourceAudit for all sources at once.
 func (c *AuditCollector) FetchAudit(ctx context.Context) error {
 	var group errgroup.Group
-	for shard := range c.httpAddrs {
-		group.Go(func() error { return c.FetchShardAudit(ctx, shard) })
+	for _, source := range c.sources {
+		group.Go(func() error { return c.FetchSourceAudit(ctx, source) })
 	}
 	return group.Wait()
 }
 
-// Poll fetches each shard's audit at every interval, whatever the other shards' origins do, until ctx ends.
+// Poll fetches each source's audit at every interval, whatever the others do, until ctx ends.
 func (c *AuditCollector) Poll(ctx context.Context, interval time.Duration) {
 	var pollers sync.WaitGroup
-	for shard := range c.httpAddrs {
+	for _, source := range c.sources {
 		pollers.Go(func() {
 			for clock.Sleep(ctx, interval) == nil {
-				_ = c.FetchShardAudit(ctx, shard) // Faults cause failures, and a later fetch covers the interval.
+				_ = c.FetchSourceAudit(ctx, source) // Faults cause failures, and a later fetch covers the interval.
 			}
 		})
 	}
 	pollers.Wait()
 }
 
-// FetchShardAudit collects the reads since the previous call. An audit ends with its
+// FetchSourceAudit collects the reads since the previous call. An audit ends with its
 // process, so the interval between calls bounds the reads that a crash hides.
-func (c *AuditCollector) FetchShardAudit(ctx context.Context, shard int) error {
+func (c *AuditCollector) FetchSourceAudit(ctx context.Context, source AuditSource) error {
 	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
 	defer cancel()
-	started, sinceMillis := c.getResumePoint(shard)
+	started, sinceMillis := c.getResumePoint(source)
 	for {
 		requestedAt := time.Now()
-		audit, err := fetchAudit(ctx, c.Client, c.httpAddrs[shard], time.UnixMilli(sinceMillis))
+		audit, err := fetchAudit(ctx, c.Client, source.HTTPAddr, time.UnixMilli(sinceMillis))
 		if err != nil {
 			return fmt.Errorf("fetch the origin's audit: %w", err)
 		}
 		if sinceMillis == 0 || audit.StartedUnixMillis == started {
-			audit.Shard = shard
+			audit.Shard, audit.Replica = source.Shard, source.Replica
 			c.AddAudit(audit, requestedAt, time.Now())
 			return nil
 		}
@@ -93,11 +98,11 @@ func (c *AuditCollector) FetchShardAudit(ctx context.Context, shard int) error {
 	}
 }
 
-func (c *AuditCollector) getResumePoint(shard int) (started, sinceMillis int64) {
+func (c *AuditCollector) getResumePoint(source AuditSource) (started, sinceMillis int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, p := range slices.Backward(c.processes) {
-		if p.Shard == shard {
+		if p.Shard == source.Shard && p.Replica == source.Replica {
 			return p.StartedUnixMillis, p.NowUnixMillis
 		}
 	}
@@ -111,7 +116,7 @@ func (c *AuditCollector) AddAudit(audit Audit, requestedAt, receivedAt time.Time
 	defer c.mutex.Unlock()
 	roundTrip := receivedAt.Sub(requestedAt)
 	index := slices.IndexFunc(c.processes, func(p *auditedProcess) bool {
-		return p.Shard == audit.Shard && p.StartedUnixMillis == audit.StartedUnixMillis
+		return p.Shard == audit.Shard && p.Replica == audit.Replica && p.StartedUnixMillis == audit.StartedUnixMillis
 	})
 	if index < 0 {
 		index = len(c.processes)

@@ -25,7 +25,7 @@ func TestCollectorJudgesBudgetAcrossClockSteps(t *testing.T) {
 		{"a backward step hides no violation", 999, -hourMillis, 120},
 		{"a backward step makes no violation", 1000, -1000, 60},
 	} {
-		collector := NewAuditCollector("")
+		collector := NewAuditCollector()
 		// addProcess adds 60 reads at realMillis, from a slow, a quick and another slow fetch.
 		addProcess := func(realMillis, clockStepMillis int64) {
 			auditMillis := 10*hourMillis + realMillis + clockStepMillis
@@ -60,7 +60,7 @@ func TestCollectorMissesNoReadAfterABackwardStep(t *testing.T) {
 		_ = json.NewEncoder(writer).Encode(audit)
 	}))
 	defer server.Close()
-	collector := NewAuditCollector(server.Listener.Addr().String())
+	collector := NewAuditCollector(AuditSource{HTTPAddr: server.Listener.Addr().String()})
 	for _, audit := range []Audit{
 		{StartedUnixMillis: 2 * hourMillis, NowUnixMillis: 2*hourMillis + 5, ReadsPerMillisecond: [][2]int64{{2 * hourMillis, 1}, {2*hourMillis + 5, 1}}},
 		{StartedUnixMillis: 2 * hourMillis, NowUnixMillis: 2*hourMillis + 9, ReadsPerMillisecond: [][2]int64{{2 * hourMillis, 1}, {2*hourMillis + 5, 2}}},

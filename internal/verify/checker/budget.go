@@ -61,8 +61,9 @@ func checkBudget(audits []Audit) (verdict Verdict, peak int64) {
 // listBudgetChanges returns the budgets in force over time, at least one. If an
 // audit has no history, the least budget of all audits applies throughout.
 func listBudgetChanges(audits []Audit) (changes [][2]int64) {
+	hasHistory := slices.ContainsFunc(audits, func(audit Audit) bool { return len(audit.BudgetChanges) > 0 })
 	for _, audit := range audits {
-		if len(audit.BudgetChanges) == 0 {
+		if isStandby := hasHistory && audit.ReadsTotal == 0; len(audit.BudgetChanges) == 0 && !isStandby {
 			least := slices.MinFunc(audits, func(a, b Audit) int { return cmp.Compare(a.Budget, b.Budget) })
 			return [][2]int64{{0, least.Budget}}
 		}

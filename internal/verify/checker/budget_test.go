@@ -35,6 +35,8 @@ func TestBudget(t *testing.T) {
 		{"a raise is used too early", newChangedAudit(sample{1999, 51}), false, 51},
 		{"a lowering is declared too early", newChangedAudit(sample{4500, 100}), false, 100},
 		{"a lowering is ignored", newChangedAudit(sample{7000, 11}), false, 11},
+		{"two replicas that started together", []Audit{newAudit(1, sample{500, 60}), {Replica: 1, StartedUnixMillis: 1, Budget: 100, ReadsPerMillisecond: []sample{{500, 41}}}}, false, 101},
+		{"a raise beside a standby", append(newChangedAudit(sample{2000, 100}), Audit{Replica: 1, Budget: 50}), true, 100},
 		{"window spans a restart", []Audit{newAudit(700, sample{900, 41}), newAudit(1, sample{500, 60})}, false, 101},
 	}
 	for _, test := range tests {
@@ -54,7 +56,7 @@ func TestFetchAudit(t *testing.T) {
 	}))
 	defer server.Close()
 	audit, err := FetchAudit(t.Context(), server.Listener.Addr().String(), time.Time{})
-	if expected := (Audit{0, 1, 2, 7, 4, [][2]int64{{10, 1}, {11, 2}, {12, 4}}, 13, nil}); err != nil || !reflect.DeepEqual(audit, expected) {
+	if expected := (Audit{0, 0, 1, 2, 7, 4, [][2]int64{{10, 1}, {11, 2}, {12, 4}}, 13, nil}); err != nil || !reflect.DeepEqual(audit, expected) {
 		t.Fatalf("FetchAudit = %+v, %v, expected %+v", audit, err, expected)
 	}
 	if _, err := FetchAudit(t.Context(), server.Listener.Addr().String(), time.UnixMilli(5)); err == nil {

@@ -108,12 +108,12 @@ func (c *keyChecker) checkBucket(checksContents bool) {
 	}
 }
 
-// addViolation records a violation by violatingOperation. evidence is the other operations
+// addViolation records a violation by violatingOperation. related are the other operations
 // that explain it, and may hold nil.
-func (c *keyChecker) addViolation(promise Promise, description string, violatingOperation *operation, evidence ...*operation) {
+func (c *keyChecker) addViolation(promise Promise, description string, violatingOperation *operation, related ...*operation) {
 	c.report.Verdicts[promise].addViolation(func() Violation {
 		violation := Violation{Description: fmt.Sprintf("%v: %s", violatingOperation.Key, description), At: c.history.Start().Add(violatingOperation.Received)}
-		for _, o := range append(evidence, violatingOperation) {
+		for _, o := range append(related, violatingOperation) {
 			if o != nil {
 				violation.Operations = append(violation.Operations, c.history.FormatOperation(o))
 			}

@@ -9,6 +9,7 @@ import (
 
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 // countViolationsNaively applies the ordering promises to every pair of operations.
@@ -17,9 +18,9 @@ func countViolationsNaively(builders []builder) (counts [promiseCount]int64) {
 		if read.Kind.IsWrite() {
 			continue
 		}
-		count := func(promise Promise, isEvidence func(other builder) bool) {
+		count := func(promise Promise, isRelated func(other builder) bool) {
 			if slices.ContainsFunc(builders, func(other builder) bool {
-				return other.Key == read.Key && other.Version > read.Version && isEvidence(other)
+				return other.Key == read.Key && other.Version > read.Version && isRelated(other)
 			}) {
 				counts[promise]++
 			}
@@ -37,6 +38,7 @@ func countViolationsNaively(builders []builder) (counts [promiseCount]int64) {
 }
 
 func TestOrderingMatchesNaiveChecker(t *testing.T) {
+	testsize.SkipIfShort(t)
 	var totals [promiseCount]int64
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))

@@ -3,26 +3,39 @@ package cpuquota
 import (
 	"context"
 	"os/exec"
+	"sync"
 	"testing"
 	"time"
 )
 
+// A busy machine gives the process less than its share, and a late signal adds time that only later periods take back.
+// So the test waits until both bounds hold.
 func TestEnforceBoundsCPUTime(t *testing.T) {
-	const coreShare, duration = 0.1, 2 * time.Second
-	ctx, cancel := context.WithTimeout(t.Context(), duration)
-	defer cancel()
-	spinner := exec.CommandContext(t.Context(), "sh", "-c", "while :; do :; done")
+	const coreShare, minUsedTime = 0.1, 5 * maxCredit
+	spinner := exec.CommandContext(context.WithoutCancel(t.Context()), "sh", "-c", "while :; do :; done")
+	startedAt := time.Now()
 	if err := spinner.Start(); err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _ = spinner.Wait() })
-	startedAt := time.Now()
-	if err := Enforce(ctx, spinner.Process.Pid, coreShare, func() {}); err != nil {
-		t.Fatal(err)
-	}
-	// A late signal adds time that only later periods take back.
-	limit := time.Duration(3 * coreShare * float64(time.Since(startedAt)))
-	if usedTime, err := readCPUTime(spinner.Process.Pid); err != nil || usedTime < maxCredit || usedTime > limit {
-		t.Errorf("CPU time is %v, %v; expected %v to %v", usedTime, err, maxCredit, limit)
+	var enforcing sync.WaitGroup
+	t.Cleanup(func() {
+		enforcing.Wait()
+		_ = spinner.Process.Kill()
+		_ = spinner.Wait()
+	})
+	enforcing.Go(func() {
+		if err := Enforce(t.Context(), spinner.Process.Pid, coreShare, func() {}); err != nil {
+			t.Error(err)
+		}
+	})
+	for ; ; time.Sleep(period) {
+		usedTime, err := readCPUTime(spinner.Process.Pid)
+		limit := time.Duration(2 * coreShare * float64(time.Since(startedAt)))
+		if err == nil && usedTime >= minUsedTime && usedTime <= limit {
+			return
+		}
+		if err != nil || time.Since(startedAt) > time.Minute {
+			t.Fatalf("CPU time is %v, %v; expected %v to %v", usedTime, err, minUsedTime, limit)
+		}
 	}
 }

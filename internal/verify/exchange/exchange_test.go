@@ -12,6 +12,7 @@ import (
 
 	"example.com/lodestar/internal/verify/checker"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 var testNodes = []history.Node{{Name: "a", Region: "r0"}}
@@ -105,6 +106,7 @@ func TestOperationsAreWidenedByTheClockError(t *testing.T) {
 }
 
 func TestGeneratorsOfDifferentRunsAreRefused(t *testing.T) {
+	testsize.SkipIfShort(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	if err := startExchanges(t, "first", "second")[0].MeasureClocks(ctx); err == nil || !strings.Contains(err.Error(), "same arguments") {

@@ -92,55 +92,56 @@ func getRatio(part, whole int64) float64 {
 
 func isFresh(o *Operation) bool { return o.Outcome == OutcomeOK && o.Latency() <= FreshLatency }
 
-func (h *History) countOperation(c *Counts, o *Operation) {
+// countOperation adds count operations that are scored as o is.
+func (h *History) countOperation(c *Counts, o *Operation, count int64) {
 	if o.Kind.IsWrite() {
-		countWrite(c, o)
+		countWrite(c, o, count)
 		return
 	}
-	c[Reads]++
+	c[Reads] += count
 	switch o.Outcome {
 	case OutcomeUnsent:
-		c[Unsent]++
+		c[Unsent] += count
 		return
 	case OutcomeInvalid, OutcomeUnknown:
-		c[Failed]++
+		c[Failed] += count
 		return
 	case OutcomeStale:
-		c[Stale]++
+		c[Stale] += count
 	case OutcomeRefused:
-		c[Refused]++
+		c[Refused] += count
 	case OutcomeOK:
 		if o.Source == SourceOrigin {
-			c[FromOrigin]++
+			c[FromOrigin] += count
 		}
 		if !isFresh(o) {
-			c[Late]++
+			c[Late] += count
 			break
 		}
-		c[Fresh]++
+		c[Fresh] += count
 		if o.Source == SourceLocal && o.Node != NoNode && h.nodeRegions[o.Node] == o.Region {
-			c[Local]++
+			c[Local] += count
 		}
 	}
 	if o.Latency() <= ReplyDeadline {
-		c[Answered]++
+		c[Answered] += count
 	}
 	if o.Latency() <= FreshLatency {
-		c[AnsweredInTime]++
+		c[AnsweredInTime] += count
 	}
 	if o.Outcome != OutcomeOK && o.Latency() <= RefusalLatency {
-		c[RefusedPromptly]++
+		c[RefusedPromptly] += count
 	}
 }
 
-func countWrite(c *Counts, o *Operation) {
-	c[Writes]++
+func countWrite(c *Counts, o *Operation, count int64) {
+	c[Writes] += count
 	switch o.Outcome {
 	case OutcomeOK, OutcomeCommitted:
-		c[Acknowledged]++
+		c[Acknowledged] += count
 	case OutcomeRefused:
-		c[RefusedWrites]++
+		c[RefusedWrites] += count
 	case OutcomeUnknown:
-		c[UnknownWrites]++
+		c[UnknownWrites] += count
 	}
 }

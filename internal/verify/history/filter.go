@@ -66,9 +66,23 @@ func (h *History) newSelector(filter Filter) *selector {
 	return s
 }
 
-func (s *selector) matches(o *Operation) bool {
-	return o.Scheduled >= s.from && o.Scheduled < s.to && s.classes[o.Class] && s.regions[o.Region] &&
-		s.clients[o.Client] && (s.nodes[o.Node] || o.Node == NoNode && s.regionsOfNodes[o.Region]) && (s.matchKey == nil || s.matchKey(o.Key))
+// countMatches returns how many operations of run, which differ only by key, are selected.
+func (s *selector) countMatches(run []Operation) (count int64) {
+	o := &run[0]
+	isSelected := o.Scheduled >= s.from && o.Scheduled < s.to && s.classes[o.Class] && s.regions[o.Region] &&
+		s.clients[o.Client] && (s.nodes[o.Node] || o.Node == NoNode && s.regionsOfNodes[o.Region])
+	if !isSelected {
+		return 0
+	}
+	if s.matchKey == nil {
+		return int64(len(run))
+	}
+	for index := range run {
+		if s.matchKey(run[index].Key) {
+			count++
+		}
+	}
+	return count
 }
 
 // Visit calls visit for each operation that filter selects, in no particular order.
@@ -76,7 +90,7 @@ func (h *History) Visit(filter Filter, visit func(*Operation)) {
 	selector := h.newSelector(filter)
 	for _, chunk := range h.GetChunks() {
 		for index := range chunk {
-			if selector.matches(&chunk[index]) {
+			if selector.countMatches(chunk[index:index+1]) > 0 {
 				visit(&chunk[index])
 			}
 		}

@@ -16,10 +16,12 @@ const precisionBits = 7
 type Histogram [(64 - precisionBits) << precisionBits]int64
 
 // Add counts latency.
-func (h *Histogram) Add(latency time.Duration) {
+func (h *Histogram) Add(latency time.Duration) { h.addCount(latency, 1) }
+
+func (h *Histogram) addCount(latency time.Duration, count int64) {
 	value := uint64(max(latency, 0))
 	shift := max(bits.Len64(value)-precisionBits-1, 0)
-	h[shift<<precisionBits+int(value>>shift)]++
+	h[shift<<precisionBits+int(value>>shift)] += count
 }
 
 // Merge adds the counts of other.

@@ -14,17 +14,17 @@ import (
 )
 
 const (
-	shardCount = 16
+	shardCount = 32
 	// chunkCapacity is the number of operations per allocation.
 	chunkCapacity = 4096
 )
 
-// Node is a cache node or a gateway, as clients know it.
+// Node is a cache node, a gateway or a sidecar, as clients know it.
 type Node struct {
 	Name, Region string
 	// Addr is the host and port of the node's RESP listener.
-	Addr      string
-	IsGateway bool
+	Addr                 string
+	IsGateway, IsSidecar bool
 	// Shard holds the keys that the node serves. The zero value, which a gateway has, holds all.
 	Shard keyspace.Shard
 }
@@ -64,6 +64,8 @@ type shard struct {
 	totals []Counts
 	// tallies is parallel to History.selectors.
 	tallies []Tally
+	// runs is scratch memory of Append.
+	runs [][]Operation
 }
 
 // New returns an empty history of a fleet with these nodes, starting now.
@@ -120,12 +122,15 @@ func (h *History) Append(operations ...Operation) {
 		if h.isSampled == nil || h.isSampled(operation) {
 			s.chunks[last] = append(s.chunks[last], *operation)
 		}
-		if operation.Class == ClassMain {
-			h.countOperation(&s.totals[operation.Region], operation)
+	}
+	s.runs = appendRuns(s.runs[:0], operations)
+	for _, run := range s.runs {
+		if first := &run[0]; first.Class == ClassMain {
+			h.countOperation(&s.totals[first.Region], first, int64(len(run)))
 		}
 	}
 	for index, selector := range h.selectors {
-		s.tallies[index].addOperations(h, selector, operations)
+		s.tallies[index].addRuns(h, selector, s.runs)
 	}
 }
 

@@ -118,10 +118,12 @@ const (
 	ClientCluster
 	// ClientFailover is a cluster client for each region, with failover between them.
 	ClientFailover
+	// ClientSidecar is a standalone client of one sidecar, which it never leaves.
+	ClientSidecar
 )
 
 // ClientKindNames holds the name of each ClientKind.
-var ClientKindNames = [...]string{"none", "native", "standalone", "cluster", "failover"}
+var ClientKindNames = [...]string{"none", "native", "standalone", "cluster", "failover", "sidecar"}
 
 func (k ClientKind) String() string { return ClientKindNames[k] }
 

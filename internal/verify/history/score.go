@@ -37,7 +37,7 @@ func (h *History) Score(filter Filter) Score {
 	selector := h.newSelector(filter)
 	var total Tally
 	total.coverInterval(selector)
-	for _, part := range ScanChunks(h.GetChunks(), func(part *Tally, chunk []Operation) { part.addOperations(h, selector, chunk) }) {
+	for _, part := range ScanChunks(h.GetChunks(), func(part *Tally, chunk []Operation) { part.addRuns(h, selector, appendRuns(nil, chunk)) }) {
 		total.Merge(part)
 	}
 	return total.GetScore()
@@ -88,6 +88,7 @@ func (s Score) FindRecovery(metric Metric, share float64) (time.Duration, bool) 
 // FindLongestGap returns the longest interval between filter.From and filter.To
 // in which no selected operation with metric got its reply. With Acknowledged,
 // it is how long writes stopped; with FromOrigin, how long misses stopped.
+// A commit in plain SQL does not count, because it does not pass through the fleet.
 func (h *History) FindLongestGap(filter Filter, metric Metric) time.Duration {
 	bounds := h.newSelector(filter)
 	end := min(bounds.to, h.Now())
@@ -95,8 +96,8 @@ func (h *History) FindLongestGap(filter Filter, metric Metric) time.Duration {
 	instants := []time.Duration{bounds.from, end}
 	h.Visit(filter, func(operation *Operation) {
 		var counts Counts
-		h.countOperation(&counts, operation)
-		if counts[metric] > 0 && operation.Received > bounds.from && operation.Received < end {
+		h.countOperation(&counts, operation, 1)
+		if counts[metric] > 0 && operation.Outcome != OutcomeCommitted && operation.Received > bounds.from && operation.Received < end {
 			instants = append(instants, operation.Received)
 		}
 	})

@@ -65,38 +65,57 @@ type pageTally struct {
 	latency             time.Duration
 }
 
-// addOperations requires that operations holds whole pages.
-func (t *Tally) addOperations(h *History, selector *selector, operations []Operation) {
+// addRuns requires that runs, a result of appendRuns, holds whole pages.
+func (t *Tally) addRuns(h *History, selector *selector, runs [][]Operation) {
 	var page pageTally
-	for index := range operations {
-		operation := &operations[index]
+	for _, run := range runs {
+		operation := &run[0]
 		if operation.PageIndex == 1 {
 			t.finishPage(&page)
 		}
-		if !selector.matches(operation) {
+		count := selector.countMatches(run)
+		if count == 0 {
 			continue
 		}
 		step := int((operation.Scheduled - selector.from) / slideStep)
 		t.growSteps(step + 1)
-		h.countOperation(&t.Steps[step], operation)
+		h.countOperation(&t.Steps[step], operation, count)
 		sendDelay := operation.Sent - operation.Scheduled
 		t.MaxSendDelay = max(t.MaxSendDelay, sendDelay)
 		if operation.Kind.IsWrite() {
 			continue
 		}
 		if sendDelay > LateSendDelay {
-			t.SentLate++
+			t.SentLate += count
 		}
 		latency := operation.Latency()
 		if operation.Outcome == OutcomeUnsent || operation.Outcome == OutcomeUnknown {
 			latency = Unbounded
 		}
-		t.Latencies.Add(latency)
+		t.Latencies.addCount(latency, count)
 		if operation.PageIndex != 0 {
 			page = pageTally{isSelected: true, hasMiss: page.hasMiss || !isFresh(operation), latency: max(page.latency, latency)}
 		}
 	}
 	t.finishPage(&page)
+}
+
+// appendRuns divides operations into runs: consecutive keys of one page that differ in
+// nothing that a Tally counts or a Filter tests, but the key. Most pages are one run.
+func appendRuns(runs [][]Operation, operations []Operation) [][]Operation {
+	for len(operations) > 0 {
+		length := 1
+		for length < len(operations) && continuesRun(&operations[length-1], &operations[length]) {
+			length++
+		}
+		runs, operations = append(runs, operations[:length]), operations[length:]
+	}
+	return runs
+}
+
+func continuesRun(a, b *Operation) bool {
+	return a.PageIndex != 0 && b.PageIndex == a.PageIndex+1 && a.Scheduled == b.Scheduled && a.Sent == b.Sent && a.Received == b.Received &&
+		a.Node == b.Node && a.Region == b.Region && a.Client == b.Client && a.Class == b.Class && a.Kind == b.Kind && a.Outcome == b.Outcome && a.Source == b.Source
 }
 
 func (t *Tally) finishPage(page *pageTally) {

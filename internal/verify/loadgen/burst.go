@@ -19,12 +19,7 @@ const burstPipelineLength = 100
 func (g *Generator) Burst(ctx context.Context, key history.Key, count int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var nodes []history.Node
-	for _, node := range g.options.Nodes {
-		if g.findRegion(node.Region) != nil && node.ServesKey(key) {
-			nodes = append(nodes, node)
-		}
-	}
+	nodes := g.listBurstNodes(key)
 	connectionCount := min(count, (count/(burstPipelineLength*len(nodes))+1)*len(nodes))
 	var readers sync.WaitGroup
 	var scheduled time.Duration
@@ -70,4 +65,13 @@ func (g *Generator) OfferClientBurst(key history.Key, count int, at time.Time) {
 			}
 		}
 	}
+}
+
+func (g *Generator) listBurstNodes(key history.Key) (nodes []history.Node) {
+	for _, node := range g.options.Nodes {
+		if g.findRegion(node.Region) != nil && node.ServesKey(key) && g.options.Part.canReach(node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }

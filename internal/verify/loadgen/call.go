@@ -32,6 +32,9 @@ type call struct {
 	failure
 	// resendCount counts the connections that have failed with this call.
 	resendCount int
+	// answeredCount and hasPageHeader are the progress of a RESP reply that arrives in parts.
+	answeredCount int
+	hasPageHeader bool
 	// value is the value of a set.
 	value []byte
 	// isRecorded is true if the adapter has appended the operations to the history.

@@ -104,7 +104,7 @@ func (g *Generator) listEntryNodes(regionName string) []history.NodeID {
 	for _, node := range g.options.Nodes {
 		if node.Region == regionName && node.IsGateway {
 			gateways = append(gateways, g.history.GetNodeID(node.Name))
-		} else if node.Region == regionName {
+		} else if node.Region == regionName && !node.IsSidecar {
 			cacheNodes = append(cacheNodes, g.history.GetNodeID(node.Name))
 		}
 	}
@@ -114,11 +114,20 @@ func (g *Generator) listEntryNodes(regionName string) []history.NodeID {
 	return cacheNodes
 }
 
+func (r *region) listSidecars() (sidecars []history.NodeID) {
+	for _, node := range r.options.Nodes {
+		if node.Region == r.name && node.IsSidecar && r.options.Part.canReach(node) {
+			sidecars = append(sidecars, r.history.GetNodeID(node.Name))
+		}
+	}
+	return sidecars
+}
+
 func (g *Generator) getNode(id history.NodeID) history.Node { return g.options.Nodes[id-1] }
 
 func (r *region) connectClients(ctx context.Context) (err error) {
 	for _, node := range r.options.Nodes {
-		if node.Region == r.name {
+		if node.Region == r.name && r.options.Part.canReach(node) {
 			r.targets = append(r.targets, &respTarget{region: r, node: node})
 		}
 	}
@@ -147,7 +156,10 @@ func (r *region) connectClient(ctx context.Context, kind history.ClientKind, ind
 	if kind == history.ClientNative {
 		return r.connectNativeClient(ctx, index)
 	}
-	if entry := r.getNode(r.listEntryNodes(r.name)[0]); !entry.Shard.IsWhole() {
+	if kind == history.ClientSidecar && len(r.listSidecars()) == 0 {
+		return nil, fmt.Errorf("region %s has no sidecar on the generator's machine, expected at least one for a %v client", r.name, kind)
+	}
+	if entry := r.getNode(r.listEntryNodes(r.name)[0]); !entry.Shard.IsWhole() && kind != history.ClientSidecar {
 		return nil, fmt.Errorf("a %v client sends a page as one command, which needs a gateway in a fleet of %d shards", kind, entry.Shard.GetCount())
 	}
 	return r.connectRESPClient(ctx, kind, index)

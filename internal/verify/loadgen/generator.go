@@ -47,6 +47,8 @@ type Options struct {
 	TallyFilters []history.Filter
 	// Clients holds each region's application processes. The default is one Go client.
 	Clients ClientCounts
+	// PlannedMix is the usual load. It only sets the number of goroutines that offer calls.
+	PlannedMix Mix
 	// RegionRoundTrip and FaultsPath are the arguments of netem.NewNetwork.
 	RegionRoundTrip time.Duration
 	FaultsPath      string
@@ -88,6 +90,8 @@ type Generator struct {
 	workers schedule.Workers[*call]
 
 	nodesByAddress map[string]history.NodeID
+	// reportedNames maps the name of a node with a DNS name to the one that it first reported.
+	reportedNames sync.Map
 
 	lastWriteID, lastConnection, writeCount atomic.Uint64
 	// lastAcknowledged is the write that STRICT and MINVERSION reads race with.
@@ -104,7 +108,10 @@ type Generator struct {
 	mutex    sync.Mutex
 	sessions map[*Session]struct{}
 	// protocolError is the first malformed reply.
-	protocolError error
+	protocolError   error
+	loops           []*respLoop
+	respClientCount int
+	runningLoops    sync.WaitGroup
 }
 
 // region is the clients of one region.
@@ -243,6 +250,7 @@ func (g *Generator) Close() error {
 	for _, r := range g.regions {
 		problems = append(problems, r.closeClients())
 	}
+	g.stopLoops()
 	g.workers.Close()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

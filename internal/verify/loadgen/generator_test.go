@@ -306,3 +306,17 @@ func TestTurnoverDeletesEachNewKey(t *testing.T) {
 		}
 	})
 }
+
+func TestSchedulersOfALargeLoadOfferItsRateAtDistinctTimes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := testOptions
+		options.PlannedMix = Mix{WriteRate: 10 * maxSchedulerRate}
+		g := startGenerator(t, options, &fakeFleet{})
+		offerLoad(t, g, Mix{WriteRate: 6000}, time.Second)
+		g.Stop()
+		scheduledTimes := map[time.Duration]bool{}
+		g.History().Visit(history.Filter{}, func(o *history.Operation) { scheduledTimes[o.Scheduled] = true })
+		expectNear(t, "write count", g.History().GetTotals()[history.Writes], 6000)
+		expectNear(t, "count of distinct times", int64(len(scheduledTimes)), 6000)
+	})
+}

@@ -3,6 +3,7 @@ package loadgen
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ type Part struct {
 	// Regions holds the region of every generator, and Index selects this one.
 	Regions []string
 	Index   int
+	// Host is this generator's machine. It reaches only the sidecars whose Addr names that host, over loopback.
+	Host string
 	// Start is the instant from which the history counts. It is the same for all
 	// parts of a run, and at least a second later for the next run on the fleet.
 	Start time.Time
@@ -36,6 +39,12 @@ func (p *Part) validate(nodes []history.Node) error {
 		return fmt.Errorf("the generators are in the regions %v, expected those of the nodes, %v", generatorRegions, nodeRegions)
 	}
 	return nil
+}
+
+// canReach is false for the sidecar of another machine. p may be nil.
+func (p *Part) canReach(node history.Node) bool {
+	host, _, _ := net.SplitHostPort(node.Addr)
+	return p == nil || !node.IsSidecar || host == p.Host
 }
 
 // locateInRegion returns the index of p among the generators of its region, and their count. p may be nil.

@@ -15,6 +15,7 @@ import (
 // pool, because replies are in order and a write takes a round trip to the origin.
 type respClient struct {
 	*region
+	loop       *respLoop
 	routes     respRoutes
 	lifetime   context.Context
 	cancel     context.CancelFunc
@@ -30,7 +31,11 @@ type connectionKey struct {
 }
 
 func (r *region) connectRESPClient(ctx context.Context, kind history.ClientKind, index int) (*respClient, error) {
-	c := &respClient{region: r, connections: map[connectionKey]*respConnection{}}
+	loop, err := r.selectLoop()
+	if err != nil {
+		return nil, err
+	}
+	c := &respClient{region: r, loop: loop, connections: map[connectionKey]*respConnection{}}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	defer context.AfterFunc(ctx, c.cancel)()
 	c.routes = c.newRoutes(kind, index)
@@ -79,8 +84,8 @@ func (c *respClient) getConnection(key connectionKey, closed *respConnection) *r
 
 func (c *call) isPage() bool { return c.operations[0].PageIndex != 0 }
 
-func (c *call) appendCommands(destination []byte, connection *respConnection) []byte {
-	sent := connection.history.Now()
+func (c *call) appendCommands(destination []byte, connection *respConnection, sent time.Duration) []byte {
+	c.failure, c.answeredCount, c.hasPageHeader = failure{}, 0, false
 	for index := range c.operations {
 		operation := &c.operations[index]
 		operation.Sent, operation.Node, operation.Connection, operation.Position = sent, connection.node, connection.id, connection.nextPosition
@@ -96,22 +101,30 @@ func (c *call) appendCommands(destination []byte, connection *respConnection) []
 }
 
 func (c *call) readReplies(reader *replyReader, connection *respConnection) error {
-	reader.failure = failure{}
-	defer func() { c.failure = reader.failure }()
-	if c.isPage() {
-		if hasElements, err := reader.readPageHeader(c.operations); err != nil || !hasElements {
-			return err
-		}
-	}
 	var checkedCount int64
-	for index := range c.operations {
-		value, err := reader.readReply(&c.operations[index])
-		if err != nil {
+	reader.failure = c.failure
+	defer func() {
+		c.failure = reader.failure
+		connection.replies.checkedCount.Add(checkedCount)
+	}()
+	if c.isPage() && !c.hasPageHeader {
+		err := reader.readOrRestore(func(*replyReader) (err error) {
+			c.hasPageHeader, err = reader.readPageHeader(c.operations)
+			return err
+		})
+		if !c.hasPageHeader {
 			return err
 		}
-		checkedCount += connection.checkReply(&c.operations[index], value)
 	}
-	connection.replies.checkedCount.Add(checkedCount)
+	for ; c.answeredCount < len(c.operations); c.answeredCount++ {
+		operation, input := &c.operations[c.answeredCount], reader.input
+		value, err := reader.readReply(operation)
+		if err != nil {
+			reader.input = input
+			return err
+		}
+		checkedCount += connection.checkReply(operation, value)
+	}
 	return nil
 }
 
@@ -153,12 +166,14 @@ type query struct {
 
 var errConnectionFailed = errors.New("the connection failed")
 
-func (q query) appendCommands(destination []byte, _ *respConnection) []byte {
+func (q query) appendCommands(destination []byte, _ *respConnection, _ time.Duration) []byte {
 	return appendArguments(destination, q.arguments...)
 }
-func (q query) readReplies(reader *replyReader, _ *respConnection) error { return q.readReply(reader) }
-func (q query) finish(*respConnection)                                   { q.result <- nil }
-func (q query) handleFailure(*respConnection, bool)                      { q.result <- errConnectionFailed }
+func (q query) readReplies(reader *replyReader, _ *respConnection) error {
+	return reader.readOrRestore(q.readReply)
+}
+func (q query) finish(*respConnection)              { q.result <- nil }
+func (q query) handleFailure(*respConnection, bool) { q.result <- errConnectionFailed }
 
 func (c *respClient) runQuery(key connectionKey, readReply func(*replyReader) error, arguments ...string) error {
 	if err := c.lifetime.Err(); err != nil {

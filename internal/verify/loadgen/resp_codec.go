@@ -1,13 +1,10 @@
 package loadgen
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"net"
-	"slices"
 	"strconv"
 	"time"
 
@@ -17,7 +14,14 @@ import (
 
 // This RESP2 codec shares no code with the server that it checks.
 
-var errMalformedReply = errors.New("malformed reply")
+// maxLineBytes bounds a line of a reply. A bulk string's contents are no line.
+const maxLineBytes = 4 << 10
+
+var (
+	errMalformedReply = errors.New("malformed reply")
+	// ErrIncompleteReply means that the input ends within a reply.
+	ErrIncompleteReply = errors.New("incomplete reply")
+)
 
 // AppendCommand appends the command of operation. value is that of a set.
 func AppendCommand(destination []byte, operation *history.Operation, value []byte) []byte {
@@ -74,30 +78,40 @@ func appendHeader(destination []byte, prefix byte, size int) []byte {
 	return append(strconv.AppendInt(append(destination, prefix), int64(size), 10), '\r', '\n')
 }
 
+// replyReader parses replies in place. After ErrIncompleteReply, its caller restores input and adds to it.
 type replyReader struct {
-	*bufio.Reader
+	input []byte
 	// failure covers the replies since it was last reset.
 	failure
-	// bulk holds the last bulk string, and value the last value.
-	bulk, value []byte
 }
 
 // element is a RESP value, or the header of an array.
 type element struct {
-	// text is valid until the next read.
+	// text is part of the input.
 	text []byte
 	// prefix is the type byte.
 	prefix byte
 	isNil  bool
 }
 
-// ReadReply reads the reply to operation into it.
-func ReadReply(reader *bufio.Reader, operation *history.Operation) error {
-	_, err := (&replyReader{Reader: reader}).readReply(operation)
+// ParseReply reads the reply to operation into it, and returns the input that follows.
+func ParseReply(input []byte, operation *history.Operation) (rest []byte, err error) {
+	reader := replyReader{input: input}
+	_, err = reader.readReply(operation)
+	return reader.input, err
+}
+
+// readOrRestore calls parse, and leaves the input unread if that fails.
+func (r *replyReader) readOrRestore(parse func(*replyReader) error) error {
+	input := r.input
+	err := parse(r)
+	if err != nil {
+		r.input = input
+	}
 	return err
 }
 
-// readReply is ReadReply, and also returns the value of a read, which is valid until the next call.
+// readReply reads the reply to operation into it, and returns the value of a read.
 func (r *replyReader) readReply(operation *history.Operation) ([]byte, error) {
 	first, err := r.readElement()
 	switch {
@@ -121,7 +135,6 @@ func (r *replyReader) readAnswer(operation *history.Operation) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.bulk, r.value = r.value, r.bulk
 	version, err := r.readNumber(':')
 	if err != nil {
 		return nil, err
@@ -263,16 +276,21 @@ func (e element) parseNumber(prefix byte) (number uint64, err error) {
 }
 
 func (r *replyReader) readElement() (element, error) {
-	line, err := r.ReadSlice('\n')
-	switch {
-	case err != nil && errors.Is(err, bufio.ErrBufferFull):
-		return element{}, fmt.Errorf("%w: line exceeds %d bytes", errMalformedReply, r.Size())
-	case err != nil:
-		return element{}, err
-	case len(line) < 3 || line[len(line)-2] != '\r':
-		return element{}, fmt.Errorf("%w: line %.64q does not end in CRLF", errMalformedReply, line)
+	// Lines have a few bytes, for which a loop is faster than bytes.IndexByte.
+	end, limit := 0, min(len(r.input), maxLineBytes)
+	for end < limit && r.input[end] != '\n' {
+		end++
 	}
-	header := element{prefix: line[0], text: line[1 : len(line)-2]}
+	switch {
+	case end == maxLineBytes:
+		return element{}, fmt.Errorf("%w: line exceeds %d bytes", errMalformedReply, maxLineBytes)
+	case end == limit:
+		return element{}, ErrIncompleteReply
+	case end < 2 || r.input[end-1] != '\r':
+		return element{}, fmt.Errorf("%w: line %.64q does not end in CRLF", errMalformedReply, r.input[:end+1])
+	}
+	header := element{prefix: r.input[0], text: r.input[1 : end-1]}
+	r.input = r.input[end+1:]
 	if header.prefix != '$' {
 		return header, nil
 	}
@@ -280,15 +298,14 @@ func (r *replyReader) readElement() (element, error) {
 		return element{prefix: '$', isNil: true}, nil
 	}
 	size, err := header.parseNumber('$')
-	if err != nil || size > keyspace.MaxValueBytes {
+	switch {
+	case err != nil || size > keyspace.MaxValueBytes:
 		return element{}, fmt.Errorf("%w: bulk string size is %.64q", errMalformedReply, header.text)
-	}
-	r.bulk = slices.Grow(r.bulk[:0], int(size)+2)[:size+2]
-	if _, err := io.ReadFull(r.Reader, r.bulk); err != nil {
-		return element{}, err
-	}
-	if string(r.bulk[size:]) != "\r\n" {
+	case uint64(len(r.input)) < size+2:
+		return element{}, ErrIncompleteReply
+	case string(r.input[size:size+2]) != "\r\n":
 		return element{}, fmt.Errorf("%w: bulk string of %d bytes does not end in CRLF", errMalformedReply, size)
 	}
-	return element{prefix: '$', text: r.bulk[:size]}, nil
+	header.text, r.input = r.input[:size], r.input[size+2:]
+	return header, nil
 }

@@ -39,6 +39,9 @@ func (c *respClient) newRoutes(kind history.ClientKind, index int) respRoutes {
 		return &clusterRoutes{client: c}
 	case history.ClientFailover:
 		return &failoverRoutes{client: c, isDown: make([]atomic.Bool, c.history.NodeCount()+1)}
+	case history.ClientSidecar:
+		sidecars := c.listSidecars()
+		return &standaloneRoutes{nodes: []history.NodeID{sidecars[index%len(sidecars)]}}
 	default:
 		routes := &standaloneRoutes{nodes: c.listEntryNodes(c.name)}
 		routes.current.Store(int64(index % len(routes.nodes)))

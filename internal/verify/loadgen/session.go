@@ -1,7 +1,6 @@
 package loadgen
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -153,15 +152,19 @@ func (s *Session) sendOperations(operations []history.Operation, valueSizes []in
 
 func (s *Session) readReplies() {
 	recorder := s.region.history
-	replies := &replyReader{Reader: bufio.NewReader(s.conn)}
+	replies := &blockingReader{source: s.conn}
 	var err error
 	for pipeline := range s.pending {
 		for index := range pipeline.operations {
 			operation := &pipeline.operations[index]
 			var value []byte
 			if err == nil {
-				if value, err = replies.readReply(operation); err != nil {
-					s.handleReadError(pipeline.operations[:index+1], replies, err)
+				err = replies.readWhole(func(reader *replyReader) (err error) {
+					value, err = reader.readReply(operation)
+					return err
+				})
+				if err != nil {
+					s.handleReadError(pipeline.operations[:index+1], replies.input, err)
 				}
 			}
 			if err != nil {
@@ -176,13 +179,12 @@ func (s *Session) readReplies() {
 }
 
 // handleReadError follows the failure of the last of operations, which are a pipeline's first.
-func (s *Session) handleReadError(operations []history.Operation, replies *replyReader, err error) {
+func (s *Session) handleReadError(operations []history.Operation, following []byte, err error) {
 	if errors.Is(err, errMalformedReply) {
 		var lines []string
 		for index := range operations {
 			lines = append(lines, s.region.history.FormatOperation(&operations[index]))
 		}
-		following, _ := replies.Peek(replies.Buffered()) // That cannot fail.
 		s.region.reportProtocolError(fmt.Errorf("%w, followed by %.64q, to the last of:\n%s", err, following, strings.Join(lines, "\n")))
 	}
 	s.disconnect()

@@ -1,7 +1,6 @@
 package loadgen
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -47,19 +46,32 @@ func listenForCommands(t *testing.T, reply func(arguments []string) string) (add
 
 func serveCommands(conn net.Conn, reply func([]string) string) {
 	defer conn.Close()
-	commands := replyReader{Reader: bufio.NewReader(conn)}
-	for header, err := commands.readElement(); err == nil; header, err = commands.readElement() {
+	commands := blockingReader{source: conn}
+	readElement := func() (next element, err error) {
+		err = commands.readWhole(func(reader *replyReader) (err error) {
+			next, err = reader.readElement()
+			return err
+		})
+		return next, err
+	}
+	for header, err := readElement(); err == nil; header, err = readElement() {
 		count, _ := strconv.Atoi(string(header.text))
 		var arguments []string
 		for range count {
-			argument, err := commands.readElement()
+			argument, err := readElement()
 			if err != nil {
 				return
 			}
 			arguments = append(arguments, string(argument.text))
 		}
 		text := reply(arguments)
-		if _, err := io.WriteString(conn, text); err != nil || text == "" {
+		if text == "" {
+			// Closing with unread commands would reset the connection, which discards replies in transit.
+			_ = conn.(*net.TCPConn).CloseWrite()
+			_, _ = io.Copy(io.Discard, conn)
+			return
+		}
+		if _, err := io.WriteString(conn, text); err != nil {
 			return
 		}
 	}
@@ -214,5 +226,15 @@ func TestBurstRecordsUnreachableNodesInEveryRegion(t *testing.T) {
 		if counts[history.Unsent] != 300 {
 			t.Errorf("region %s has %d unsent reads, expected 300", region, counts[history.Unsent])
 		}
+	}
+}
+
+func TestBurstSkipsTheSidecarOfAnotherMachine(t *testing.T) {
+	options := newPartOptions(0)
+	options.Part.Host = "first"
+	options.Nodes = append([]history.Node{{Name: "sidecar", Region: "r0", Addr: "second:7650", IsSidecar: true}}, options.Nodes...)
+	g := startGenerator(t, options, &fakeFleet{})
+	if nodes := g.listBurstNodes(history.NewKey(0, 1)); len(nodes) != 1 || nodes[0].IsSidecar {
+		t.Errorf("nodes = %v, expected only the cache node of r0", nodes)
 	}
 }

@@ -12,8 +12,10 @@ import (
 
 const (
 	tickInterval = schedule.TickInterval
-	// clientsPerScheduler bounds the clients whose socket writes one goroutine performs.
-	clientsPerScheduler = 256
+	// maxSchedulerRate bounds the planned calls per second of one goroutine. They take about a
+	// tenth of its time, so that it catches up soon after a stall.
+	maxSchedulerRate  = 40_000
+	maxSchedulerCount = 64
 
 	itemsPerPage = 8
 	familyCount  = len(dataset.Families)
@@ -61,7 +63,11 @@ type scheduler struct {
 }
 
 func (r *region) startSchedulers() {
-	schedulerCount := (len(r.clients)-1)/clientsPerScheduler + 1
+	var callRate float64
+	for _, kind := range streamKinds {
+		callRate += kind.getRate(&activeMix{Mix: r.options.PlannedMix}) * r.getLoadShare()
+	}
+	schedulerCount := min(int(callRate/maxSchedulerRate), maxSchedulerCount-1) + 1
 	for index := range schedulerCount {
 		sequence := uint64(r.id)
 		if part := r.options.Part; part != nil {

@@ -87,8 +87,7 @@ func (g *Generator) isPossibleValue(read *history.Operation, value, buffer []byt
 		return !isBase && isAbsent
 	case isBase && read.Version == dataset.BaseVersion:
 		key := read.Key.Append(buffer)
-		expected, _ := g.options.Dataset.AppendValue(key[len(key):], key)
-		return !isAbsent && bytes.Equal(value, expected)
+		return !isAbsent && bytes.Equal(value, g.options.Dataset.AppendFamilyValue(key[len(key):], read.Key.FamilyIndex(), key))
 	case isAbsent:
 		return !isBase || g.mix.Load().DeleteShare > 0
 	default:

@@ -30,12 +30,15 @@ type Config struct {
 	Layout `embed:""`
 
 	Preload           float64         `toml:"preload" default:"1.0" help:"Start warm with the item ids below this fraction of --items. Applies to the first start only."`
+	OriginReplicas    int             `toml:"origin_replicas" default:"1" help:"Origin replicas of each shard, one to a region from r0. Each of those regions has admission servers."`
+	LogSpare          bool            `toml:"log_spare" help:"Give each shard's log a spare, which replaces a dead replica."`
 	OriginBudget      int             `toml:"origin_budget" default:"40000" help:"Key reads that the origin allows in any second."`
 	OriginLatency     config.Duration `toml:"origin_latency" default:"1ms" help:"Delay between an origin read and its reply."`
 	OriginSlowShare   float64         `toml:"origin_slow_share" default:"0" help:"Share of origin replies that use --origin-slow-latency instead."`
 	OriginSlowLatency config.Duration `toml:"origin_slow_latency" default:"0ms" help:"Delay of slow origin replies."`
 	StaleFamilies     string          `toml:"stale_families" default:"catalog" help:"Comma-separated key families that allow marked-stale replies; empty for none."`
-	GatewaysPerRegion int             `toml:"gateways_per_region" default:"0" help:"Gateways in each region. Their ports follow all others."`
+	GatewaysPerRegion int             `toml:"gateways_per_region" default:"0" help:"Gateways in each region. Their ports follow those of the other roles."`
+	SidecarsPerRegion int             `toml:"sidecars_per_region" default:"0" help:"Sidecars in each region, which need no password. Their ports follow those of the gateways."`
 	GatewayMemory     config.ByteSize `toml:"gateway_memory" default:"1GiB" help:"Limit on the resident memory of each gateway."`
 	CacheMemory       config.ByteSize `toml:"cache_memory" default:"256MiB" help:"Limit on the resident memory of each cache node."`
 	TransferRate      config.ByteSize `toml:"transfer_rate" default:"1GiB" help:"The most bytes per second that each cache node sends as a donor."`
@@ -47,6 +50,8 @@ type Config struct {
 	NetworkFaults     bool            `toml:"-" help:"Block the routes listed in DIR/network-faults, one per line, such as r1>r0."`
 	Profiling         bool            `toml:"-" help:"Serve Go profiles under /debug/pprof/ in every process, to the holder of DIR/secrets/operator/token."`
 	SecureClients     bool            `toml:"secure_clients" help:"Require TLS and credentials of clients, as a deployed fleet does. DIR/secrets/operator has the CA and a token."`
+	// KeepsMemory sets Process.KeepsMemory of the cache nodes. It is no flag, because `lodestar up` restarts no process.
+	KeepsMemory bool `toml:"keep_memory" kong:"-"`
 	// Postgres, unless nil, replaces the simulated origin. Preload then needs a scan of its tables.
 	Postgres *config.Postgres `toml:"-" kong:"-"`
 }
@@ -77,6 +82,10 @@ func (c *Config) Check() error {
 		fmt.Sprintf("1 to %d, and at most --nodes-per-region, which is %d", keyspace.MaxShardCount, c.NodesPerRegion))
 	require(c.GatewaysPerRegion >= 0 && c.GatewaysPerRegion <= maxNodesPerRegion, "gateways-per-region", c.GatewaysPerRegion,
 		fmt.Sprintf("0 to %d", maxNodesPerRegion))
+	require(c.SidecarsPerRegion >= 0 && c.SidecarsPerRegion <= maxNodesPerRegion, "sidecars-per-region", c.SidecarsPerRegion,
+		fmt.Sprintf("0 to %d", maxNodesPerRegion))
+	require(c.OriginReplicas >= 1 && c.OriginReplicas <= min(max(c.Regions, 1), config.MaxReplicaCount), "origin-replicas", c.OriginReplicas,
+		fmt.Sprintf("1 to %d, and at most --regions, which is %d", config.MaxReplicaCount, c.Regions))
 	require(c.Preload >= 0 && c.Preload <= 1, "preload", c.Preload, "0 to 1")
 	require(!strings.ContainsAny(c.StaleFamilies, ": "), "stale-families", strconv.Quote(c.StaleFamilies),
 		"comma-separated names without colons or spaces")

@@ -165,7 +165,7 @@ func (f *Fleet) startProcesses(ctx context.Context, isFlagOmitted func(string) b
 	}
 	ctx, cancel := limitStartTime(ctx)
 	defer cancel()
-	if err := f.startRoles(pki.RoleCache, pki.RoleGateway); err != nil {
+	if err := f.startRoles(pki.RoleCache, pki.RoleGateway, RoleSidecar); err != nil {
 		return err
 	}
 	if err := f.waitForStart(ctx); err != nil {
@@ -272,6 +272,7 @@ func (f *Fleet) BlockRoutes(routes []netem.Route) error {
 // Gateways and cache nodes stop first, so that their last writes reach the origin and the log.
 func (f *Fleet) Close() error {
 	manifestError := f.removeManifest()
+	stopProcesses(f.GetProcesses(RoleSidecar))
 	stopProcesses(f.GetProcesses(pki.RoleGateway, pki.RoleCache))
 	stopProcesses(f.GetProcesses(pki.RoleAdmission, pki.RoleOrigin, pki.RoleLog))
 	f.ports.releaseBlocks()
@@ -287,6 +288,7 @@ func stopProcesses(processes []*Process) {
 			if process.IsRunning() && process.Stop(ctx) != nil {
 				_ = process.Kill(context.Background()) // It fails only if the process has exited.
 			}
+			_ = process.DiscardKeptMemory() // The kernel frees it with this process at the latest.
 		})
 	}
 	group.Wait()

@@ -14,8 +14,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"example.com/lodestar/internal/admin/operate"
-	"example.com/lodestar/internal/origin/host"
-	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/status"
 )
 
@@ -74,13 +73,13 @@ func (p *Process) ScrapeMetrics(ctx context.Context) (Metrics, error) {
 	return metrics, nil
 }
 
-// ExportOrigin makes each running origin write its export to one new directory.
+// ExportOrigin makes each shard's active origin write its export to one new directory.
 func (f *Fleet) ExportOrigin(ctx context.Context, exportDirectory string) error {
-	operator := operate.Operator{Client: &status.Client{HTTP: f.httpClient}, Progress: f.progress}
-	for _, origin := range f.GetProcesses(pki.RoleOrigin) {
-		if err := operator.FollowExport(ctx, status.Member{HTTPAddr: origin.HTTPAddr}, func() error {
-			return host.RequestExport(ctx, f.httpClient, origin.HTTPAddr, f.newExportOptions(exportDirectory))
-		}); err != nil {
+	operator := operate.Operator{Client: (&config.Operator{Fleet: f.settings, HTTPClient: f.httpClient}).NewStatusClient(), Progress: f.progress}
+	options := f.newExportOptions(exportDirectory)
+	for _, shard := range f.settings.ListShards() {
+		options.Shard = shard.GetShard()
+		if _, err := operator.ExportOrigin(ctx, options); err != nil {
 			return err
 		}
 	}

@@ -36,6 +36,8 @@ type Process struct {
 	HTTPClient *http.Client `json:"-"`
 	// Environment holds NAME=VALUE variables that a launch has in addition to the inherited ones.
 	Environment []string `json:"-"`
+	// KeepsMemory gives each launch a file descriptor store, as the cache node's systemd unit does.
+	KeepsMemory bool `json:"-"`
 
 	launch atomic.Pointer[launch]
 }
@@ -54,6 +56,7 @@ type launch struct {
 	exited         chan struct{}
 	isPaused       atomic.Bool
 	isExitExpected atomic.Bool
+	descriptors    atomic.Pointer[descriptorStore]
 }
 
 func (l *launch) hasExited() bool {
@@ -83,6 +86,17 @@ func (p *Process) Start() error {
 	command.Env = append(os.Environ(), p.Environment...)
 	command.SysProcAttr = newProcessAttributes()
 	started := &launch{command: command, exited: make(chan struct{})}
+	if p.KeepsMemory {
+		inherited, err := p.takeKeptMemory()
+		if inherited != nil {
+			defer inherited.Close()
+		}
+		store, attachErr := attachDescriptorStore(command, inherited)
+		if err = errors.Join(err, attachErr); err != nil {
+			return fmt.Errorf("start %s: %w", p.Name, errors.Join(err, output.Close()))
+		}
+		started.descriptors.Store(store)
+	}
 	startErrors := make(chan error)
 	go func() {
 		// The parent-death signal is sent when the thread that started the child

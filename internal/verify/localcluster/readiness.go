@@ -32,7 +32,7 @@ func (f *Fleet) WaitUntilWarm(ctx context.Context, nodes []*Process) error {
 			metrics, err := node.ScrapeMetrics(ctx)
 			warmCount, partitionCount := metrics[`lodestar_partitions{state="warm"}`], metrics["lodestar_partitions"]
 			// With fewer partitions than nodes, some nodes own none.
-			isUnassigned := partitionCount == 0 && f.config.Partitions >= f.config.NodesPerRegion
+			isUnassigned := partitionCount == 0 && f.config.Partitions >= max(f.config.NodesPerRegion, int(f.config.GetShardCount())*countPeers(nodes, node))
 			if err == nil && (warmCount < partitionCount || isUnassigned) {
 				return fmt.Errorf("%s has %v of %v partitions warm", node.Name, warmCount, partitionCount)
 			}
@@ -43,6 +43,16 @@ func (f *Fleet) WaitUntilWarm(ctx context.Context, nodes []*Process) error {
 		}
 	}
 	return nil
+}
+
+// countPeers counts the nodes of node's region and shard, which include node and any that have joined.
+func countPeers(nodes []*Process, node *Process) (count int) {
+	for _, other := range nodes {
+		if other.Role == node.Role && other.Region == node.Region && (node.Shard == nil || *other.Shard == *node.Shard) {
+			count++
+		}
+	}
+	return count
 }
 
 // CheckUnexpectedExits returns an error for each process that exited by itself.

@@ -52,7 +52,9 @@ func (f *Fleet) writeSettings() (err error) {
 	// The client keeps no connection to a process that may restart.
 	f.httpClient = operator.NewHTTPClient(&http.Transport{DisableKeepAlives: true})
 	for _, process := range f.processes {
-		process.HTTPClient = f.httpClient
+		if process.HTTPClient = f.httpClient; process.Role == RoleSidecar {
+			process.HTTPClient = sidecarHTTPClient
+		}
 	}
 	return nil
 }
@@ -97,6 +99,7 @@ func (f *Fleet) buildSettings() *config.Fleet {
 		settings.Shards = shards
 	} else {
 		settings.Origin.Server, settings.Log.Replicas, settings.Admission.Servers = shards[0].Origin, shards[0].LogReplicas, shards[0].AdmissionServers
+		settings.Origin.Replicas, settings.Log.Spare = shards[0].OriginReplicas, shards[0].LogSpare
 	}
 	return settings
 }
@@ -107,13 +110,20 @@ func (f *Fleet) listShardServers() []config.Shard {
 		shards[index].Postgres = database
 	}
 	for _, process := range f.processes {
+		if process.Role == RoleSidecar {
+			continue
+		}
 		server := config.Server{Region: process.Region, Host: loopbackHost, HTTPPort: getPort(process.HTTPAddr), RPCPort: getPort(process.RPCAddr)}
-		switch shard := &shards[process.GetShardIndex()]; process.Role {
-		case pki.RoleOrigin:
+		switch shard := &shards[process.GetShardIndex()]; {
+		case process.Role == pki.RoleOrigin && f.config.OriginReplicas == 1:
 			shard.Origin = server
-		case pki.RoleLog:
+		case process.Role == pki.RoleOrigin:
+			shard.OriginReplicas = append(shard.OriginReplicas, server)
+		case process.Role == pki.RoleLog && len(shard.LogReplicas) == logReplicaCount:
+			shard.LogSpare = server
+		case process.Role == pki.RoleLog:
 			shard.LogReplicas = append(shard.LogReplicas, server)
-		case pki.RoleAdmission:
+		case process.Role == pki.RoleAdmission:
 			shard.AdmissionServers = append(shard.AdmissionServers, server)
 		}
 	}

@@ -89,7 +89,9 @@ func (f *Fleet) setUpData(ctx context.Context) error {
 		if err := os.MkdirAll(directory, 0o700); err != nil {
 			return err
 		}
-		directoriesByRole[process.Role] = append(directoriesByRole[process.Role], directory)
+		if process.Role == pki.RoleCache || f.isFirstOrigin(process) {
+			directoriesByRole[process.Role] = append(directoriesByRole[process.Role], directory)
+		}
 	}
 	if _, err := provision.CreateData(f.settings, staging); err != nil {
 		return err

@@ -13,7 +13,8 @@ import (
 
 const (
 	logReplicaCount = 3
-	admissionCount  = 2
+	// admissionCount is for each region with an origin replica.
+	admissionCount = 2
 )
 
 // Member is a process before it has addresses.
@@ -42,11 +43,15 @@ func (c Config) ListMembers(addedNodeRegions []string) (members []Member) {
 	for index := range c.Shards {
 		members = append(members, listServerMembers(c.GetShardCount().GetShard(index), regions)...)
 	}
+	for index := range c.Shards {
+		members = append(members, c.listStandbyMembers(c.GetShardCount().GetShard(index), regions)...)
+	}
 	for _, region := range regions {
 		for index := range c.GatewaysPerRegion {
 			members = append(members, Member{pki.RoleGateway, fmt.Sprintf("gateway-%s-%d", region, index), region, 0})
 		}
 	}
+	members = append(members, c.listSidecarMembers()...)
 	for _, region := range addedNodeRegions {
 		addNode(region)
 	}
@@ -54,17 +59,33 @@ func (c Config) ListMembers(addedNodeRegions []string) (members []Member) {
 }
 
 func listServerMembers(shard keyspace.Shard, regions []string) (members []Member) {
-	addServer := func(role pki.Role, index int, region string) {
-		members = append(members, Member{role, config.FormatServerName(role, shard, index), region, shard.GetIndex()})
-	}
-	addServer(pki.RoleOrigin, 0, regions[0])
+	members = append(members, newServerMember(pki.RoleOrigin, shard, 0, regions[0]))
 	for index := range logReplicaCount {
-		addServer(pki.RoleLog, index, regions[index%len(regions)])
+		members = append(members, newServerMember(pki.RoleLog, shard, index, regions[index%len(regions)]))
 	}
 	for index := range admissionCount {
-		addServer(pki.RoleAdmission, index, regions[0])
+		members = append(members, newServerMember(pki.RoleAdmission, shard, index, regions[0]))
 	}
 	return members
+}
+
+// listStandbyMembers returns the servers that a fleet may gain at a later start. They follow the others, which so keep their ports.
+func (c Config) listStandbyMembers(shard keyspace.Shard, regions []string) (members []Member) {
+	for rank := 1; rank < c.OriginReplicas; rank++ {
+		members = append(members, newServerMember(pki.RoleOrigin, shard, rank, regions[rank]))
+		for index := range admissionCount {
+			members = append(members, newServerMember(pki.RoleAdmission, shard, rank*admissionCount+index, regions[rank]))
+		}
+	}
+	if c.LogSpare {
+		// It stays out of r0, whose loss also takes the preferred leader.
+		members = append(members, newServerMember(pki.RoleLog, shard, logReplicaCount, regions[min(logReplicaCount, len(regions)-1)]))
+	}
+	return members
+}
+
+func newServerMember(role pki.Role, shard keyspace.Shard, index int, region string) Member {
+	return Member{role, config.FormatServerName(role, shard, index), region, shard.GetIndex()}
 }
 
 // GetProcessNames returns the names that a fleet has after a call of
@@ -111,15 +132,19 @@ func (f *Fleet) AddCacheNode(region string) (*Process, error) {
 func (f *Fleet) addProcess(next Member) (*Process, error) {
 	process := &Process{
 		Name: next.Name, Role: next.Role, Region: next.Region, HTTPClient: f.httpClient,
-		DataDir: filepath.Join(f.directory, dataDirectoryName, next.Name),
-		LogFile: filepath.Join(f.directory, logDirectoryName, next.Name+".log"),
+		KeepsMemory: f.config.KeepsMemory && next.Role == pki.RoleCache,
+		DataDir:     filepath.Join(f.directory, dataDirectoryName, next.Name),
+		LogFile:     filepath.Join(f.directory, logDirectoryName, next.Name+".log"),
 	}
-	if f.config.Shards > 1 && next.Role != pki.RoleGateway {
+	if f.config.Shards > 1 && next.Role != pki.RoleGateway && next.Role != RoleSidecar {
 		process.Shard = &next.Shard
 	}
 	addresses := []*string{&process.HTTPAddr, &process.RPCAddr}
 	if next.Role.ServesKeys() {
 		addresses = slices.Insert(addresses, 0, &process.RESPAddr)
+	}
+	if next.Role == RoleSidecar {
+		addresses = []*string{&process.RESPAddr, &process.HTTPAddr}
 	}
 	for _, address := range addresses {
 		var err error
@@ -133,9 +158,17 @@ func (f *Fleet) addProcess(next Member) (*Process, error) {
 	return process, nil
 }
 
+// isFirstOrigin reports whether process is the origin replica whose store the set-up creates.
+func (f *Fleet) isFirstOrigin(process *Process) bool {
+	return process.Name == config.FormatServerName(pki.RoleOrigin, f.config.GetShardCount().GetShard(process.GetShardIndex()), 0)
+}
+
 func (f *Fleet) buildArgv(process *Process) []string {
+	if process.Role == RoleSidecar {
+		return f.buildSidecarArgv(process)
+	}
 	argv := []string{f.executable, string(process.Role), "--config", f.GetConfigPath(), "--data-dir", process.DataDir}
-	if process.Role != pki.RoleOrigin {
+	if !f.isFirstOrigin(process) {
 		argv = append(argv, "--name", process.Name)
 	}
 	if process.Shard != nil && (process.Role == pki.RoleOrigin || process.Role == pki.RoleCache) {

@@ -11,8 +11,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
-	"example.com/lodestar/internal/verify/overlay"
+	"example.com/lodestar/internal/verify/overlay/selection"
 )
 
 var (
@@ -24,6 +25,12 @@ var (
 	failedTestPattern = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
 	assertionPattern  = regexp.MustCompile(`(?m)(\w+_test\.go:\d+|^panic): .*`)
 	errSurvived       = errors.New("the mutant survived")
+)
+
+const (
+	// testTimeout bounds the run of one mutant, and packageTimeout that of all the catching tests of a package.
+	testTimeout    = 5 * time.Minute
+	packageTimeout = 20 * time.Minute
 )
 
 // getSubtestSlots bounds the subtests of all tests that run at once, by the flag -parallel.
@@ -58,20 +65,16 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		t.Skip("needs -mutate")
 	}
 	t.Parallel()
+	combineMutants(t)
 	var subtests sync.WaitGroup
 	defer subtests.Wait()
 	for _, m := range loadMutantsLongestFirst(t) {
 		startSubtest(t, &subtests, m.name, func(t *testing.T) {
-			sources, err := m.applyEdits()
-			requireNoError(t, err)
-			if m.IsMetered {
-				overlay.AddMeter(t, internalDirectory, sources)
-			}
 			arguments := []string{"-test.failfast", "-test.run=^" + m.testName + "$"}
 			if *runsAllTests {
 				arguments = nil
 			}
-			output, _ := runTests(t, m.packageDirectory, sources, arguments...)
+			output, _ := runTests(t, buildMutant(t, m), m.packageDirectory, m.name, testTimeout, arguments...)
 			failedTests, err := findFailedTests(output)
 			if err != nil {
 				t.Fatalf("%v\n%s", err, output[max(0, len(output)-3000):])
@@ -82,7 +85,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 	}
 }
 
-// A test that fails without a mutant would catch every mutant.
+// A test that fails without a mutant would catch every mutant. This runs the combined builds, in which functions inline differently.
 func TestCatchingTestsPassWithoutMutants(t *testing.T) {
 	if !*isEnabled {
 		t.Skip("needs -mutate")
@@ -96,24 +99,24 @@ func TestCatchingTestsPassWithoutMutants(t *testing.T) {
 		}
 		testNames[m.packageDirectory] = append(testNames[m.packageDirectory], m.testName)
 	}
+	combineMutants(t)
 	var subtests sync.WaitGroup
 	defer subtests.Wait()
 	for _, directory := range directories {
 		startSubtest(t, &subtests, directory, func(t *testing.T) {
-			if output, err := runTests(t, directory, nil, "-test.run=^("+strings.Join(testNames[directory], "|")+")$"); err != nil {
+			filter := "-test.run=^(" + strings.Join(testNames[directory], "|") + ")$"
+			if output, err := runTests(t, buildCombined(t, directory), directory, "", packageTimeout, filter); err != nil {
 				t.Fatalf("%v\n%s", err, output)
 			}
 		})
 	}
 }
 
-// runTests builds the tests of a package with sources in place of the files at
-// their paths, and runs them. A build error fails t.
-func runTests(t *testing.T, packageDirectory string, sources map[string]string, arguments ...string) (string, error) {
-	t.Helper()
-	directory := filepath.Join(internalDirectory, packageDirectory)
-	run := exec.CommandContext(t.Context(), overlay.BuildTests(t, directory, sources), append(arguments, "-test.timeout=5m")...)
-	run.Dir = directory
+// runTests runs the test executable of a package. mutantName selects a mutant of a combined build, or none if it is empty.
+func runTests(t *testing.T, executablePath, packageDirectory, mutantName string, timeout time.Duration, arguments ...string) (string, error) {
+	run := exec.CommandContext(t.Context(), executablePath, append(arguments, "-test.timeout="+timeout.String())...)
+	run.Dir = filepath.Join(internalDirectory, packageDirectory)
+	run.Env = append(run.Environ(), selection.Variable+"="+mutantName)
 	output, err := run.CombinedOutput()
 	return string(output), err
 }

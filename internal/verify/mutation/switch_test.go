@@ -13,7 +13,7 @@ import (
 
 // reviewedSwitches are the boolean options of the packages that hold safety rules.
 // Add one only if every promise holds with either value.
-var reviewedSwitches = []string{"IsInvalidationOnly", "HasSpare"}
+var reviewedSwitches = []string{"IsInvalidationOnly", "HasSpare", "SharesMemory"}
 
 // testServerPackage reads the environment to find PostgreSQL for tests, so importing it counts as a switch.
 const testServerPackage = "postgrestest"

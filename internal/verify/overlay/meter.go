@@ -24,7 +24,7 @@ func AddMeter(t *testing.T, internalDirectory string, sources map[string]string)
 	t.Helper()
 	root, err := filepath.Abs(internalDirectory)
 	requireNoError(t, err)
-	readSource := func(path string) string {
+	getSource := func(path string) string {
 		data, err := os.ReadFile(path)
 		requireNoError(t, err)
 		return cmp.Or(sources[path], string(data))
@@ -35,12 +35,12 @@ func AddMeter(t *testing.T, internalDirectory string, sources map[string]string)
 			if err != nil || isTestCode || filepath.Ext(path) != ".go" {
 				return err
 			}
-			sources[path], err = insertCounters(path, readSource(path))
+			sources[path], err = insertCounters(path, getSource(path))
 			return err
 		}))
 	}
 	path := filepath.Join(root, "verify/meter/meter.go")
-	sources[path] = strings.Replace(readSource(path), "IsEnabled = false", "IsEnabled = true", 1)
+	sources[path] = strings.Replace(getSource(path), "IsEnabled = false", "IsEnabled = true", 1)
 }
 
 // insertCounters adds no line, so stack traces stay valid.

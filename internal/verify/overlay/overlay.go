@@ -14,7 +14,12 @@ import (
 // of the files at their absolute paths, and returns the path of the executable.
 func BuildTests(t *testing.T, directory string, sources map[string]string) string {
 	t.Helper()
-	outputDirectory := t.TempDir()
+	return BuildTestsInto(t, t.TempDir(), directory, sources)
+}
+
+// BuildTestsInto is BuildTests for an executable that outlives t, in the existing outputDirectory.
+func BuildTestsInto(t *testing.T, outputDirectory, directory string, sources map[string]string) string {
+	t.Helper()
 	replacements := map[string]string{}
 	for path, source := range sources {
 		copyPath := filepath.Join(outputDirectory, fmt.Sprintf("%d.go", len(replacements)))

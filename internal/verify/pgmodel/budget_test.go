@@ -33,6 +33,7 @@ type countedFleet struct {
 	t                *testing.T
 	primary, standby *postgrestest.Server
 	client           *client
+	standbyCount     int
 }
 
 // runOnEachVersion runs test with a started fleet of mappings over schema.
@@ -54,9 +55,9 @@ func runOnEachVersion(t *testing.T, schema string, mappings []map[string]any, te
 	}
 }
 
-func (f *countedFleet) startServers(template *postgrestest.Server, schema string) {
+func (f *countedFleet) startServers(template *postgrestest.Server, schema string, settings ...string) {
 	var err error
-	f.primary, err = template.StartCopy("autovacuum = off", "max_locks_per_transaction = 256")
+	f.primary, err = template.StartCopy(append(settings, "autovacuum = off", "max_locks_per_transaction = 256")...)
 	requireNoError(f.t, err)
 	f.t.Cleanup(func() { requireNoError(f.t, f.primary.Close()) })
 	f.runSQL(f.primary, schema)
@@ -67,7 +68,9 @@ func (f *countedFleet) startServers(template *postgrestest.Server, schema string
 
 func (f *countedFleet) startFleet(executable string, mappings []map[string]any) {
 	var err error
-	f.fleet, err = newFleet(executable, f.t.TempDir(), minimalLayout)
+	l := minimalLayout
+	l.standbyCount = f.standbyCount
+	f.fleet, err = newFleet(executable, f.t.TempDir(), l)
 	requireNoError(f.t, err)
 	f.client = newClient(f.fleet, new(oracle), new(tokenSource))
 	f.t.Cleanup(func() {
@@ -188,24 +191,24 @@ func (f *countedFleet) checkReads(kind string, groups [][]postgrestest.TableShap
 func TestServerReadsNoMoreRowsThanThePermits(t *testing.T) {
 	var schema strings.Builder
 	var mappings []map[string]any
-	for _, shape := range postgrestest.TableShapes {
+	for _, shape := range postgrestest.AllTableShapes {
 		schema.WriteString(shape.BuildSchema(shapeRowCount))
-		mappings = append(mappings, map[string]any{"keys": shape.GetKeyTemplate(), "table": shape.Name, "value_column": "quantity"})
+		mappings = append(mappings, map[string]any{"keys": shape.GetKeyTemplate(), "table": shape.Name, "value_column": "quantity", "where": shape.Where})
 	}
 	runOnEachVersion(t, schema.String(), mappings, func(t *testing.T, f *countedFleet) {
 		contents := map[string]map[string]string{}
-		for _, shape := range postgrestest.TableShapes {
+		for _, shape := range postgrestest.AllTableShapes {
 			var content map[string]string
 			requireNoError(t, json.Unmarshal([]byte(f.runSQL(f.primary, shape.BuildContentQuery())), &content))
 			contents[shape.Name] = content
 			f.expectValues(map[string]string{shape.Name + strings.Repeat(":0", len(shape.KeyColumns)-1) + ":-1": valueAbsent}, true)
 		}
 		f.stopOrigin()
-		eachShape := slices.Collect(slices.Chunk(postgrestest.TableShapes, 1))
+		eachShape := slices.Collect(slices.Chunk(postgrestest.AllTableShapes, 1))
 		f.checkReads("the misses", eachShape, contents, func(name string) { f.expectValues(contents[name], false) })
 		f.checkReads("a scan", eachShape, contents, func(name string) { f.requireCommand("warm", name) })
 		for _, flags := range [][]string{nil, {"--standby"}} {
-			f.checkReads(fmt.Sprint("an export ", flags), [][]postgrestest.TableShape{postgrestest.TableShapes}, contents, func(string) {
+			f.checkReads(fmt.Sprint("an export ", flags), [][]postgrestest.TableShape{postgrestest.AllTableShapes}, contents, func(string) {
 				f.requireCommand(append([]string{"export", "--output", filepath.Join(t.TempDir(), "export")}, flags...)...)
 			})
 		}

@@ -62,31 +62,42 @@ func (c *client) readKeys(ctx context.Context, server keyServer, keys []string, 
 
 // fetchReads is readKeys, and also returns the fresh replies.
 func (c *client) fetchReads(ctx context.Context, server keyServer, keys []string, isStrict bool) (reads []read, firstErr error) {
+	commands, template := sendReads(ctx, server, "LS.GET", keys, isStrict)
+	for index, command := range commands {
+		r, err := c.recordReply(template, keys[index], command)
+		if firstErr = cmp.Or(firstErr, err); err == nil {
+			reads = append(reads, r)
+		}
+	}
+	return reads, firstErr
+}
+
+// sendReads sends one pipeline. template has the fields that its reads share.
+func sendReads(ctx context.Context, server keyServer, commandName string, keys []string, isStrict bool) (commands []*redis.Cmd, template read) {
 	pipeline := server.Pipeline()
-	commands := make([]*redis.Cmd, len(keys))
-	for index, key := range keys {
-		arguments := []any{"LS.GET", key}
+	for _, key := range keys {
+		arguments := []any{commandName, key}
 		if isStrict {
 			arguments = append(arguments, "STRICT")
 		}
-		commands[index] = pipeline.Do(ctx, arguments...)
+		commands = append(commands, pipeline.Do(ctx, arguments...))
 	}
 	sentAt := time.Now()
 	_, _ = pipeline.Exec(ctx) // Each command has its own error.
-	repliedAt := time.Now()
-	for index, command := range commands {
-		r := read{server: server.name, key: keys[index], isStrict: isStrict, sentAt: sentAt, repliedAt: repliedAt}
-		if err := r.parseReply(command); err != nil {
-			firstErr = cmp.Or(firstErr, fmt.Errorf("read %s at %s: %w", r.key, r.server, err))
-			continue
-		}
-		c.oracle.recordRead(r)
-		if isStrict && c.onStrictRead != nil {
-			c.onStrictRead(r)
-		}
-		reads = append(reads, r)
+	return commands, read{server: server.name, isStrict: isStrict, sentAt: sentAt, repliedAt: time.Now()}
+}
+
+// recordReply passes a fresh reply to the oracle, and returns an error for any other.
+func (c *client) recordReply(r read, key string, command *redis.Cmd) (read, error) {
+	r.key = key
+	if err := r.parseReply(command); err != nil {
+		return r, fmt.Errorf("read %s at %s: %w", r.key, r.server, err)
 	}
-	return reads, firstErr
+	c.oracle.recordRead(r)
+	if r.isStrict && c.onStrictRead != nil {
+		c.onStrictRead(r)
+	}
+	return r, nil
 }
 
 func (r *read) parseReply(command *redis.Cmd) error {
@@ -103,7 +114,7 @@ func (r *read) parseReply(command *redis.Cmd) error {
 	switch {
 	case !isPresent:
 		r.value = valueAbsent
-	case strings.Contains(r.key, "row:"):
+	case strings.Contains(r.key, "row:") || isListKey(r.key):
 		r.value = encodeJSON(decodeJSON(text))
 	default:
 		r.value = text
@@ -115,7 +126,8 @@ func (r *read) parseReply(command *redis.Cmd) error {
 func (c *client) readRows(ctx context.Context, server keyServer, t *table, firstRow, endRow int, isStrict bool) error {
 	t.readMutex.Lock()
 	defer t.readMutex.Unlock()
-	return c.readKeys(ctx, server, t.listKeys(firstRow, min(endRow, int(t.revealedCount.Load()))), isStrict)
+	endRow = min(endRow, int(t.revealedCount.Load()))
+	return cmp.Or(c.readKeys(ctx, server, t.listKeys(firstRow, endRow), isStrict), c.readLists(ctx, server, t.listListKeys(firstRow, endRow), isStrict))
 }
 
 // readTable reads the table's revealed keys strictly at every server.
@@ -126,35 +138,65 @@ func (c *client) readTable(ctx context.Context, t *table) (firstErr error) {
 	return firstErr
 }
 
-// writeRow sets or deletes the column a of a row, through one of the first two families.
-func (c *client) writeRow(ctx context.Context, t *table, random *rand.Rand) error {
-	ordinal := firstClientRow + random.IntN(firstQuietRow-firstClientRow)
+// rowWrite sets or deletes the column a of a row.
+type rowWrite struct {
+	ordinal   int
+	token     string
+	arguments []any
+	// effects are the texts that show the write in a value. The first is that of the column a.
+	effects []string
+	// err is that of the reply.
+	err error
+}
+
+func (w *rowWrite) isRefused() bool {
+	return isErrorReply(w.err, "RETRYAFTER ") || isErrorReply(w.err, "ERR ") || errors.Is(w.err, redis.Nil)
+}
+
+// drawWrite returns a write through one of the first two families.
+func (c *client) drawWrite(t *table, ordinal int, random *rand.Rand) rowWrite {
 	familyIndex, isDelete, token := random.IntN(2), random.IntN(6) == 0, c.tokens.takeToken()
 	key := t.keys[familyIndex][ordinal]
 	arguments, effects := []any{"LS.SET", key, []string{token, `{"a": ` + token + "}"}[familyIndex]}, []string{token, fmt.Sprintf("%x", token)}
 	if isDelete {
 		arguments, effects = []any{"LS.DEL", key}, []string{valueAbsent, `"a":null`}
 	}
+	return rowWrite{ordinal: ordinal, token: token, arguments: arguments, effects: effects}
+}
+
+func (c *client) writeRow(ctx context.Context, t *table, random *rand.Rand) error {
+	write := c.drawWrite(t, firstClientRow+random.IntN(firstQuietRow-firstClientRow), random)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if err := t.sampleCommittedLocked(ctx); err != nil {
 		return err
 	}
-	err := c.drawServer().Do(ctx, arguments...).Err()
-	switch {
-	case err == nil:
-		t.acknowledged[ordinal] = effects[0]
-		c.acknowledgedCount.Add(1)
-	case isErrorReply(err, "RETRYAFTER ") || isErrorReply(err, "ERR "):
-		t.refusedTokens[token] = true
-	default:
-		c.oracle.recordUnknownWrite(t.listKeys(ordinal, ordinal+1), effects...)
+	write.err = c.drawServer().Do(ctx, write.arguments...).Err()
+	return c.recordWritesLocked(ctx, t, write)
+}
+
+// recordWritesLocked takes the replies to writes, with one token for each row, and samples the table.
+func (c *client) recordWritesLocked(ctx context.Context, t *table, writes ...rowWrite) (firstErr error) {
+	for _, w := range writes {
+		switch firstErr = cmp.Or(firstErr, w.err); {
+		case w.err == nil:
+			t.acknowledged[w.ordinal] = w.effects[0]
+			c.acknowledgedCount.Add(1)
+		case w.isRefused():
+			t.refusedTokens[w.token] = true
+		default:
+			c.oracle.recordUnknownWrite(t.listKeys(w.ordinal, w.ordinal+1), w.effects...)
+			c.oracle.recordUnknownWrite(t.listListKeys(w.ordinal, w.ordinal+1), listEffect)
+		}
 	}
 	sampleErr := t.sampleCommittedLocked(ctx)
-	if sampleErr != nil && !t.refusedTokens[token] {
-		c.oracle.recordUnsampledWrite(t.listKeys(ordinal, ordinal+1), effects...)
+	for _, w := range writes {
+		if sampleErr != nil && !t.refusedTokens[w.token] {
+			c.oracle.recordUnsampledWrite(t.listKeys(w.ordinal, w.ordinal+1), w.effects...)
+			c.oracle.recordUnsampledWrite(t.listListKeys(w.ordinal, w.ordinal+1), listEffect)
+		}
 	}
-	return cmp.Or(err, sampleErr)
+	return cmp.Or(firstErr, sampleErr)
 }
 
 func isErrorReply(err error, prefix string) bool {

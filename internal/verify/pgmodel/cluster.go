@@ -25,7 +25,7 @@ var sessionSettings = map[string]string{
 
 // NewTemplate returns a stopped server from which schedules copy their databases.
 func NewTemplate(ctx context.Context, installation postgrestest.Installation) (*postgrestest.Server, error) {
-	server, err := installation.StartServer("fsync = off", "shared_buffers = 8MB", "max_prepared_transactions = 8", "max_connections = 60",
+	server, err := installation.StartServer("fsync = off", "shared_buffers = 8MB", "max_prepared_transactions = 8", "max_connections = 140",
 		"wal_keep_size = 256MB", "max_slot_wal_keep_size = 1GB", "wal_retrieve_retry_interval = 100ms", "jit = off", "log_line_prefix = '%m %a '")
 	if err != nil {
 		return nil, err
@@ -88,7 +88,7 @@ const minSlotCopyVersion = 17
 type topology struct {
 	isSynchronous bool
 	// sessionAttributes, unless empty, is the target_session_attrs of a URL that lists both servers.
-	// Otherwise the URL is one endpoint, which moves to each new primary.
+	// Otherwise the URL is one endpoint, which moves to each new primary, and unless isFenced the standby's after it.
 	sessionAttributes string
 	// From PostgreSQL 17, the standby can copy the slot, and decoding can wait for the standby.
 	copiesSlot, decodesAfterStandby bool
@@ -162,10 +162,23 @@ func (c *cluster) start(ctx context.Context, template *postgrestest.Server) (err
 }
 
 func (c *cluster) getURL() string {
-	if c.sessionAttributes == "" {
+	if c.sessionAttributes == "" && c.isFenced {
 		return formatURL(c.endpoints[0].getAddress())
 	}
+	if c.sessionAttributes == "" {
+		return formatURL(c.endpoints[0].getAddress() + "," + c.standbyEndpoint.getAddress())
+	}
 	return formatURL(c.endpoints[0].getAddress()+","+c.endpoints[1].getAddress()) + "&target_session_attrs=" + c.sessionAttributes
+}
+
+// getStandbyAddress returns the standby's host in the URL.
+func (c *cluster) getStandbyAddress() string {
+	for _, endpoint := range c.endpoints {
+		if endpoint.target.Load() != c.primary.Load() {
+			return endpoint.getAddress()
+		}
+	}
+	return c.standbyEndpoint.getAddress()
 }
 
 func formatURL(hosts string) string {
@@ -245,17 +258,18 @@ func (c *cluster) createStandby(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.standby, err = primary.StartStandby(); err != nil {
+	if c.standby, err = primary.TakeBackup("--write-recovery-conf"); err != nil {
 		return err
 	}
 	c.servers = append(c.servers, c.standby)
+	// A standby that streams before a host of the URL leads to it is unlisted.
 	c.standbyEndpoint.target.Store(c.standby)
 	for _, endpoint := range c.endpoints {
 		if endpoint.target.Load() != primary {
 			endpoint.target.Store(c.standby)
 		}
 	}
-	return nil
+	return c.standby.Start()
 }
 
 // waitForReplay waits until the standby has replayed everything that the primary has committed.

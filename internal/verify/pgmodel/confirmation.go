@@ -14,7 +14,7 @@ const confirmationTimeout = 5 * time.Second
 // primaryRunQuery returns the fields of a primaryRun, with the time in Unix microseconds.
 const primaryRunQuery = timelineQuery + " || ' ' || coalesce((extract(epoch FROM pg_last_xact_replay_timestamp()) * 1000000)::int8, 0)"
 
-// recordPrimary adds the primary's run to each shard's evidence.
+// recordPrimary adds the primary's run to each shard's history.
 func (s *schedule) recordPrimary() error {
 	s.confirmations = nil // The new primary may lack them.
 	text, err := runQuery(s.ctx, s.cluster.primary.Load(), primaryRunQuery)
@@ -31,24 +31,29 @@ func (s *schedule) recordPrimary() error {
 	}
 	s.logger.Info("new run of the primary", "timeline", run.timeline, "replayed_at", run.replayedAt)
 	for _, current := range s.fleet.shards {
-		current.evidence.recordPrimary(run)
+		current.history.recordPrimary(run)
 	}
 	return nil
 }
 
 func (s *schedule) recordLostPositions() {
 	for _, current := range s.fleet.shards {
-		current.evidence.recordLostPosition()
+		current.history.recordLostPosition()
 	}
+}
+
+// readStatus returns the output of lodestar status, unless the fleet is ready.
+func (s *schedule) readStatus() string {
+	// Without --wait, the command succeeds for an unready fleet, and runCommand drops its output.
+	return fmt.Sprint(s.fleet.runCommand(s.ctx, "status", "--wait", "1ms"))
 }
 
 // confirmHistory runs the new statements that the status asks for, where the documentation allows that request.
 // It counts those that succeeded. The caller retries.
 func (s *schedule) confirmHistory() (confirmedCount int) {
-	// Without --wait, the command succeeds for an unready fleet, and runCommand drops its output.
-	getStatus := sync.OnceValue(func() string { return fmt.Sprint(s.fleet.runCommand(s.ctx, "status", "--wait", "1ms")) })
+	getStatus := sync.OnceValue(s.readStatus)
 	for _, current := range s.fleet.shards {
-		if !current.evidence.mayNeedConfirmation() {
+		if !current.history.mayNeedConfirmation() {
 			continue
 		}
 		statement := regexp.MustCompile(`COMMENT ON PUBLICATION "?` + current.slot + `"? IS 'restored \w+'`).FindString(getStatus())
@@ -57,7 +62,7 @@ func (s *schedule) confirmHistory() (confirmedCount int) {
 		}
 		_, err := runQuery(s.ctx, s.cluster.primary.Load(), statement)
 		if s.logger.Info("confirmed the history", "slot", current.slot, "error", err); err == nil {
-			current.evidence.recordConfirmation()
+			current.history.recordConfirmation()
 			s.confirmations = append(s.confirmations, statement)
 			confirmedCount++
 		}

@@ -91,7 +91,7 @@ func switchOverCleanly(r *stepRun) error {
 
 // buildSlotCopyQuery returns a query for whether a server has a usable copy of each shard's slot.
 func (r *stepRun) buildSlotCopyQuery() string {
-	return fmt.Sprintf("SELECT count(*) = %d FROM pg_replication_slots WHERE synced AND NOT temporary AND invalidation_reason IS NULL", r.fleet.shardCount)
+	return fmt.Sprintf("SELECT count(DISTINCT split_part(slot_name, '_replica_', 1)) = %d FROM pg_replication_slots WHERE synced AND NOT temporary AND invalidation_reason IS NULL", r.fleet.shardCount)
 }
 
 // waitForSlotCopies requires the standby to copy the slots, unless an enclosing step can prevent that.
@@ -178,6 +178,12 @@ func (r *stepRun) restartFormerPrimary(former *postgrestest.Server) error {
 		return err
 	}
 	r.logger.Info("restarted the former primary")
+	// The origin cannot ask the standby meanwhile, so it would otherwise refuse all reads.
+	if r.withdrawStandby(); !c.isFenced {
+		defer func() {
+			r.recordOutcome("restore the standby", r.fleet.runCommand(r.ctx, "standby", "restore", c.getStandbyAddress()))
+		}()
+	}
 	for _, endpoint := range c.endpoints {
 		endpoint.target.CompareAndSwap(c.standby, former)
 		defer endpoint.target.CompareAndSwap(former, c.standby)
@@ -355,7 +361,7 @@ func restoreBeforeNested(r *stepRun) error {
 // withdrawStandby lets reads continue while the standby is stopped. An enclosing step may have stopped an origin, which then keeps the standby.
 func (r *stepRun) withdrawStandby() {
 	if !r.cluster.isFenced {
-		r.recordOutcome("withdraw the standby", r.fleet.runCommand(r.ctx, "standby", "withdraw", "standby"))
+		r.recordOutcome("withdraw the standby", r.fleet.runCommand(r.ctx, "standby", "withdraw", r.cluster.getStandbyAddress()))
 	}
 }
 
@@ -499,7 +505,7 @@ func dropSlot(r *stepRun) error {
 		"SELECT pg_drop_replication_slot('{slot}')",
 		"SELECT pg_drop_replication_slot('{slot}'); SELECT pg_create_logical_replication_slot('{slot}', 'pgoutput')",
 		"SELECT pg_replication_slot_advance('{slot}', pg_current_wal_lsn())"))
-	r.shard.evidence.recordLostPosition()
+	r.shard.history.recordLostPosition()
 	return r.fleet.startProcesses(r.shard.origin)
 }
 

@@ -24,7 +24,9 @@ type fleet struct {
 	settings, originSettings, postgresSettings map[string]any
 	shards                                     []*shard
 	gateways, processes                        []*localcluster.Process
-	releasePorts                               func()
+	// logProxies has an element for each origin replica, unless the origins are single.
+	logProxies   map[*localcluster.Process]*logProxy
+	releasePorts func()
 }
 
 func (f *fleet) getConfigPath() string { return filepath.Join(f.directory, "lodestar.toml") }
@@ -47,16 +49,24 @@ func (f *fleet) listKeyServers() []*localcluster.Process {
 
 func (f *fleet) writeConfig(mappings []map[string]any) error {
 	f.postgresSettings["tables"] = mappings
+	err := f.writeSettings(f.getConfigPath())
+	for _, p := range f.logProxies {
+		err = errors.Join(err, p.writeConfig(f))
+	}
+	return err
+}
+
+func (f *fleet) writeSettings(path string) error {
 	content, err := toml.Marshal(f.settings)
 	if err != nil {
 		return err
 	}
 	// A starting process must not read half of the file.
-	temporaryPath := f.getConfigPath() + ".new"
+	temporaryPath := path + ".new"
 	if err := os.WriteFile(temporaryPath, content, 0o600); err != nil {
 		return err
 	}
-	return os.Rename(temporaryPath, f.getConfigPath())
+	return os.Rename(temporaryPath, path)
 }
 
 // runCommand runs the executable beside the config file.
@@ -100,5 +110,8 @@ func killProcesses(ctx context.Context, processes ...*localcluster.Process) (err
 
 func (f *fleet) close(ctx context.Context) error {
 	defer f.releasePorts()
+	for _, p := range f.logProxies {
+		defer p.close()
+	}
 	return killProcesses(ctx, f.processes...)
 }

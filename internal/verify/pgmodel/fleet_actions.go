@@ -88,15 +88,21 @@ func (r *stepRun) wipeProcesses(processes ...*localcluster.Process) error {
 	return err
 }
 
-// restartProcess runs the nested steps while process is stopped, by SIGTERM or SIGKILL.
-func (r *stepRun) restartProcess(process *localcluster.Process) error {
+// stopProcess sends SIGTERM or SIGKILL.
+func (r *stepRun) stopProcess(process *localcluster.Process) error {
 	stop := pickOne(r.random, process.Stop, process.Kill)
-	if process.IsRunning() {
-		ctx, cancel := context.WithTimeout(r.ctx, recoveryTimeout)
-		defer cancel()
-		if err := stop(ctx); err != nil {
-			return err
-		}
+	if !process.IsRunning() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, recoveryTimeout)
+	defer cancel()
+	return stop(ctx)
+}
+
+// restartProcess runs the nested steps while process is stopped.
+func (r *stepRun) restartProcess(process *localcluster.Process) error {
+	if err := r.stopProcess(process); err != nil {
+		return err
 	}
 	if err := r.runSteps(r.step.nested); err != nil {
 		return err
@@ -128,7 +134,7 @@ func wipeRegion(r *stepRun) error {
 
 // stopShard runs the nested steps while a shard is down. The keys of the others must stay readable.
 func stopShard(r *stepRun) error {
-	processes := append([]*localcluster.Process{r.shard.origin, r.shard.log}, r.shard.nodes...)
+	processes := slices.Concat(r.shard.origins, []*localcluster.Process{r.shard.log}, r.shard.nodes)
 	if err := killProcesses(r.ctx, processes...); err != nil {
 		return err
 	}
@@ -162,14 +168,20 @@ func wipeCache(r *stepRun) error {
 // replaceLog recovers from the loss of the log's disk, and possibly of the origin's.
 func replaceLog(r *stepRun) error {
 	lost := []*localcluster.Process{r.shard.log, r.shard.origin}[:1+r.random.IntN(2)]
+	if len(r.shard.origins) > 1 { // The first replica's directory may be incomplete.
+		lost = append([]*localcluster.Process{r.shard.log}, r.shard.origins...)
+	}
 	if err := errors.Join(r.cluster.restoreStandby(r.ctx), killProcesses(r.ctx, r.shard.origin), r.wipeProcesses(lost...)); err != nil {
 		return err
 	}
-	arguments := append([]string{"create-log", "--budget=40000"}, r.shard.flags...)
+	arguments := append([]string{"create-log", "--dir=.", "--budget=40000"}, r.shard.flags...)
+	if slices.Contains(lost, r.shard.origin) {
+		arguments = append(arguments, "--adopt-slot")
+	}
 	// An enclosing step may cancel the command's statement.
 	if err := retryUntilTimeout(r.ctx, recoveryTimeout, func() error { return r.fleet.runCommand(r.ctx, arguments...) }); err != nil {
 		return err
 	}
-	r.shard.evidence.recordCreateLog(slices.Contains(lost, r.shard.origin))
-	return r.fleet.startProcesses(r.shard.log, r.shard.origin)
+	r.shard.history.recordCreateLog(slices.Contains(lost, r.shard.origin))
+	return r.fleet.startProcesses(append([]*localcluster.Process{r.shard.log}, r.shard.origins...)...)
 }

@@ -1,6 +1,7 @@
 package pgmodel
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -13,11 +14,13 @@ import (
 
 const loopbackHost = "127.0.0.1"
 
-// layout is the size of a fleet. Each shard has one origin, log replica and admission server, and all share the database.
+// layout is the size of a fleet. Each shard has one log replica and admission server, and all share the database.
 type layout struct {
 	shardCount, regionCount int
 	// nodeCount is the number of cache nodes of each shard in each region.
 	nodeCount int
+	// standbyCount is the number of each origin's further replicas.
+	standbyCount int
 	// hasGateways adds one gateway to each region.
 	hasGateways bool
 }
@@ -38,10 +41,11 @@ type shard struct {
 	// flags select the shard in a command.
 	flags []string
 	// slot names the replication slot and the publication.
-	slot        string
-	origin, log *localcluster.Process
-	nodes       []*localcluster.Process
-	evidence    historyEvidence
+	slot string
+	// origin is the first of origins.
+	origin, log    *localcluster.Process
+	origins, nodes []*localcluster.Process
+	history        historyTracker
 }
 
 // fleetBuilder adds processes and their settings to a fleet.
@@ -49,16 +53,17 @@ type fleetBuilder struct {
 	*fleet
 	regions   []string
 	freePorts []int
+	err       error
 }
 
 func newFleet(executable, directory string, l layout) (*fleet, error) {
 	const serversPerShard, maxPortsPerProcess = 3, 3
-	maxProcessCount := l.shardCount*(serversPerShard+l.regionCount*l.nodeCount) + l.regionCount
+	maxProcessCount := l.shardCount*(serversPerShard+l.standbyCount+l.regionCount*l.nodeCount) + l.regionCount
 	ports, releasePorts, err := localcluster.ReservePorts(maxProcessCount*maxPortsPerProcess, directory)
 	if err != nil {
 		return nil, err
 	}
-	b := fleetBuilder{fleet: &fleet{layout: l, executable: executable, directory: directory, releasePorts: releasePorts}, freePorts: ports}
+	b := fleetBuilder{fleet: &fleet{layout: l, executable: executable, directory: directory, releasePorts: releasePorts, logProxies: map[*localcluster.Process]*logProxy{}}, freePorts: ports}
 	for index := range l.regionCount {
 		b.regions = append(b.regions, fmt.Sprint("r", index))
 	}
@@ -76,13 +81,17 @@ func newFleet(executable, directory string, l layout) (*fleet, error) {
 			b.gateways = append(b.gateways, b.addKeyServer(pki.RoleGateway, "gateway-"+region, region))
 		}
 	}
-	return b.fleet, nil
+	return b.fleet, b.err
 }
 
 func (b *fleetBuilder) addShards() {
 	if b.shardCount == 1 {
 		servers := b.addShard("")
-		b.originSettings["server"] = servers["origin"]
+		if b.standbyCount == 0 {
+			b.originSettings["server"] = servers["origin"]
+		} else {
+			b.originSettings["replicas"] = servers["origin_replicas"]
+		}
 		b.settings["log"] = map[string]any{"replicas": servers["log_replicas"]}
 		b.settings["admission"] = map[string]any{"servers": servers["admission_servers"]}
 		return
@@ -107,7 +116,26 @@ func (b *fleetBuilder) addShard(suffix string, flags ...string) map[string]any {
 			s.nodes = append(s.nodes, b.addKeyServer(pki.RoleCache, fmt.Sprintf("cache%s-%s-%d", suffix, region, index), region, flags...))
 		}
 	}
-	return map[string]any{"origin": b.allocateServer(), "log_replicas": []any{b.allocateServer()}, "admission_servers": []any{b.allocateServer()}}
+	logServer := b.allocateServer()
+	servers := map[string]any{"log_replicas": []any{logServer}, "admission_servers": []any{b.allocateServer()}}
+	if s.origins = append(s.origins, s.origin); b.standbyCount == 0 {
+		servers["origin"] = b.allocateServer()
+	} else {
+		servers["origin_replicas"] = b.addStandbys(s, logServer)
+	}
+	return servers
+}
+
+// addStandbys returns the servers of all of the origin's replicas.
+func (b *fleetBuilder) addStandbys(s *shard, logServer map[string]any) (servers []any) {
+	for index := range b.standbyCount {
+		name := fmt.Sprint(s.origin.Name, "-", index+1)
+		s.origins = append(s.origins, b.addProcess(pki.RoleOrigin, name, "--name", name))
+	}
+	for _, replica := range s.origins {
+		servers, b.err = append(servers, b.allocateServer()), errors.Join(b.err, b.addLogProxy(replica, logServer))
+	}
+	return servers
 }
 
 func (b *fleetBuilder) allocateServer() map[string]any {

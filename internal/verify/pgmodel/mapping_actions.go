@@ -28,7 +28,7 @@ func (r *stepRun) applyMappings() error {
 	return errors.Join(killProcesses(r.ctx, origins...), r.fleet.startProcesses(origins...))
 }
 
-// changeMapping gives a family another value column.
+// changeMapping gives a family another value column, and one another filter.
 func changeMapping(r *stepRun) error {
 	t := r.target
 	if err := r.cluster.restoreStandby(r.ctx); err != nil {
@@ -40,6 +40,7 @@ func changeMapping(r *stepRun) error {
 		return nil // An enclosing step has locked the table.
 	}
 	t.families[2].valueColumn = pickOne(r.random, "b", "c", "big", "owner")
+	t.families[filteredFamilyIndex].filter = pickOne(r.random, filters...)
 	if err := r.applyMappings(); err != nil {
 		return err
 	}

@@ -67,9 +67,10 @@ func abbreviate(value string) string {
 
 // oracle compares reads with the values that SQL has shown.
 type oracle struct {
-	mutex     sync.Mutex
-	histories map[string]*keyHistory
-	unchecked []read
+	mutex               sync.Mutex
+	histories           map[string]*keyHistory
+	unchecked           []read
+	uncheckedConditions []conditionReply
 }
 
 func (o *oracle) getHistory(key string) *keyHistory {
@@ -161,7 +162,7 @@ func (o *oracle) checkReads(sampledAt time.Time) (checkedCount int, err error) {
 		checkedCount++
 	}
 	o.unchecked = remaining
-	return checkedCount, nil
+	return checkedCount, o.checkConditionsLocked(sampledAt)
 }
 
 // isAllowedFor reports whether r may return what the key had during p.

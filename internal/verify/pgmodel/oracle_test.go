@@ -51,6 +51,9 @@ func TestPlansUseEveryActionAndSurviveTheirText(t *testing.T) {
 	for seed := range uint64(2 * len(directedActions)) {
 		steps = append(steps, drawSeedPlan(seed)...)
 	}
+	for seed := range uint64(100) {
+		steps = append(steps, drawReplicaPlan(seed)...)
+	}
 	drawn := steps.String()
 	if parsed, err := parsePlan(drawn); err != nil || parsed.String() != drawn {
 		t.Errorf("the parsed plan differs from the drawn one, with the error %v", err)

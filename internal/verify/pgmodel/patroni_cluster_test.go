@@ -56,7 +56,7 @@ func (p *partitionProxy) relayConnection(ctx context.Context, client net.Conn, t
 		return
 	}
 	defer server.Close()
-	l := &link{}
+	l := &link{proxy: new(proxy)}
 	l.ctx, l.disconnect = context.WithCancel(ctx)
 	go l.forwardBytes(server, client, &p.cutCount)
 	go l.forwardBytes(client, server, &p.cutCount)

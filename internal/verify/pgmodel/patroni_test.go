@@ -25,7 +25,7 @@ CREATE ROLE lodestar LOGIN;
 CREATE TABLE products (id int PRIMARY KEY, price bigint);
 CREATE TABLE ledger (price bigint PRIMARY KEY);
 CREATE FUNCTION record_price() RETURNS trigger SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.ledger VALUES (NEW.price); RETURN NULL; END';
-INSERT INTO products VALUES (1, 0), (2, 0);
+INSERT INTO products VALUES (1, 0), (2, 0), (3, 0);
 CREATE TRIGGER recording AFTER UPDATE ON products FOR EACH ROW EXECUTE FUNCTION record_price()`
 
 // The application writes sqlKey in SQL, and fleetKey through Lodestar.
@@ -209,7 +209,7 @@ func (r *patroniRun) isolatePrimary(primary *patroniNode) {
 func (r *patroniRun) cutReplication(primary *patroniNode) {
 	defer cutProxies(primary.fromPeers)()
 	for _, standby := range r.listOthers(primary) {
-		r.waitForOutput(`"`+standby.name+`"`, 1, "status")
+		r.waitForOutput(`"`+standby.fromFleet.address+`"`, 1, "status")
 	}
 }
 
@@ -227,6 +227,54 @@ func (r *patroniRun) maintainStandby(primary *patroniNode) {
 	time.Sleep(settleTime)
 	if count := r.getRefusalCount() - refusalCount; count > 0 {
 		r.t.Errorf("%d reads were refused in %v of maintenance, expected none", count, time.Since(startedAt))
+	}
+}
+
+// makeSlotPermanent has Patroni copy the origin's slot to each standby, which the status shows.
+func (r *patroniRun) makeSlotPermanent(primary *patroniNode) {
+	const warning = "would discard the caches"
+	r.waitForOutput(warning, 1, "status")
+	command := r.startProgram("patronictl", "patronictl", "--config-file", primary.directory+".yml", "edit-config", "--force",
+		"--set", "slots.lodestar.type=logical", "--set", "slots.lodestar.database=postgres", "--set", "slots.lodestar.plugin=pgoutput")
+	requireNoError(r.t, command.Wait())
+	r.waitForSlotCopies()
+}
+
+func (r *patroniRun) waitForSlotCopies() {
+	for _, standby := range r.listOthers(r.waitForStandbys()) {
+		r.waitUntil(standby.name+" has the slot", func() bool {
+			count, _ := standby.runQuery(r.t.Context(), "SELECT count(*) FROM pg_replication_slots WHERE slot_name = 'lodestar'") // Patroni restarts it.
+			return count == "1"
+		})
+	}
+	r.waitUntil("the status has no warning", func() bool {
+		command := exec.CommandContext(r.t.Context(), r.fleet.executable, "status", "--wait", "1s")
+		command.Dir = r.fleet.directory
+		output, err := command.CombinedOutput()
+		return err == nil && !strings.Contains(string(output), "would discard the caches")
+	})
+	r.waitForService()
+}
+
+// keepCache requires that a key which nothing writes keeps its version through injectFault.
+func keepCache(injectFault func(*patroniRun, *patroniNode)) func(*patroniRun, *patroniNode) {
+	return func(r *patroniRun, primary *patroniNode) {
+		readVersion := func() (version any) {
+			requireNoError(r.t, retryUntilTimeout(r.t.Context(), recoveryTimeout, func() error {
+				reply, err := r.server.Do(r.t.Context(), "LS.GET", "price:3", "STRICT").Slice()
+				if err == nil {
+					version = reply[1]
+				}
+				return err
+			}))
+			return version
+		}
+		r.waitForSlotCopies()
+		expected := readVersion()
+		injectFault(r, primary)
+		if version := readVersion(); version != expected {
+			r.t.Errorf("price:3 has version %v, expected it to keep %v", version, expected)
+		}
 	}
 }
 
@@ -273,9 +321,10 @@ func TestPatroni(t *testing.T) {
 		usesSlots bool
 		faults    []fault
 	}{
-		"slots":    {"standby_ack", true, []fault{(*patroniRun).maintainStandby, (*patroniRun).switchOver, (*patroniRun).strandPrimary, (*patroniRun).crashPrimary}},
-		"no slots": {"standby_ack", false, []fault{(*patroniRun).strandPrimary, (*patroniRun).cutReplication, (*patroniRun).isolatePrimary, (*patroniRun).switchOver}},
-		"fenced":   {"fenced", true, []fault{(*patroniRun).maintainStandby, (*patroniRun).switchOver, (*patroniRun).switchOver}},
+		"slots":          {"standby_ack", true, []fault{(*patroniRun).maintainStandby, (*patroniRun).switchOver, (*patroniRun).strandPrimary, (*patroniRun).crashPrimary}},
+		"no slots":       {"standby_ack", false, []fault{(*patroniRun).strandPrimary, (*patroniRun).cutReplication, (*patroniRun).isolatePrimary, (*patroniRun).switchOver}},
+		"permanent slot": {"standby_ack", true, []fault{(*patroniRun).makeSlotPermanent, keepCache((*patroniRun).switchOver), keepCache((*patroniRun).crashPrimary)}},
+		"fenced":         {"fenced", true, []fault{(*patroniRun).maintainStandby, (*patroniRun).switchOver, (*patroniRun).switchOver}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -60,7 +60,7 @@ type action struct {
 
 var (
 	grammarActions = slices.Concat(dataActions, schemaActions, reversibleActions, mappingActions, databaseActions, fleetActions, warmActions)
-	actions        = slices.Concat(grammarActions, directedActions)
+	actions        = slices.Concat(grammarActions, directedActions, replicaActions)
 )
 
 func findAction(name string) *action {

@@ -16,7 +16,10 @@ import (
 type proxy struct {
 	listener net.Listener
 	// target takes the new connections. Open ones stay with their server.
-	target     atomic.Pointer[postgrestest.Server]
+	target atomic.Pointer[postgrestest.Server]
+	dial   func(context.Context, *proxy) (net.Conn, error)
+	// Every link holds its bytes back while stallCount is positive.
+	stallCount atomic.Int32
 	goroutines sync.WaitGroup
 	cancel     context.CancelFunc
 
@@ -26,18 +29,29 @@ type proxy struct {
 
 // link is one connection through a proxy.
 type link struct {
+	proxy      *proxy
 	ctx        context.Context
 	disconnect context.CancelFunc
 	// A direction holds its bytes back while its count is positive.
 	requestStalls, replyStalls atomic.Int32
 }
 
-func startProxy(ctx context.Context) (*proxy, error) {
+func startProxy(ctx context.Context) (*proxy, error) { return startProxyTo(ctx, dialTarget) }
+
+func dialTarget(ctx context.Context, p *proxy) (net.Conn, error) {
+	target := p.target.Load()
+	if target == nil {
+		return nil, net.ErrClosed
+	}
+	return new(net.Dialer).DialContext(ctx, "unix", filepath.Join(filepath.Dir(target.GetDataDirectory()), ".s.PGSQL.5432"))
+}
+
+func startProxyTo(ctx context.Context, dial func(context.Context, *proxy) (net.Conn, error)) (*proxy, error) {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
-	p := &proxy{listener: listener}
+	p := &proxy{listener: listener, dial: dial}
 	ctx, p.cancel = context.WithCancel(ctx)
 	p.goroutines.Go(func() {
 		for {
@@ -53,16 +67,12 @@ func startProxy(ctx context.Context) (*proxy, error) {
 
 func (p *proxy) serveClient(ctx context.Context, client net.Conn) {
 	defer client.Close()
-	target := p.target.Load()
-	if target == nil {
-		return
-	}
-	server, err := new(net.Dialer).DialContext(ctx, "unix", filepath.Join(filepath.Dir(target.GetDataDirectory()), ".s.PGSQL.5432"))
+	server, err := p.dial(ctx, p)
 	if err != nil {
 		return
 	}
 	defer server.Close()
-	l := &link{}
+	l := &link{proxy: p}
 	l.ctx, l.disconnect = context.WithCancel(ctx)
 	p.mutex.Lock()
 	p.links = append(p.links, l)
@@ -77,7 +87,7 @@ func (l *link) forwardBytes(destination, source net.Conn, stalls *atomic.Int32) 
 	buffer := make([]byte, 32<<10)
 	for {
 		byteCount, readErr := source.Read(buffer)
-		for stalls.Load() > 0 {
+		for stalls.Load() > 0 || l.proxy.stallCount.Load() > 0 {
 			if clock.Sleep(l.ctx, 20*time.Millisecond) != nil {
 				return
 			}

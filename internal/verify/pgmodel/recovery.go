@@ -86,7 +86,7 @@ func (s *schedule) checkRecovery() error {
 		return err
 	})
 	if recoveryErr != nil {
-		recoveryErr = fmt.Errorf("no recovery within %v: %w", recoveryTimeout, recoveryErr)
+		recoveryErr = fmt.Errorf("no recovery within %v: %w\n%s", recoveryTimeout, recoveryErr, s.readStatus())
 	}
 	return cmp.Or(context.Cause(s.ctx), violation, recoveryErr)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -43,10 +44,17 @@ type sample struct {
 	fields    []pgconn.FieldDescription
 	// rows holds the rows of each ordinal. It is nil if the table or a key column is missing.
 	rows [][]row
+	// keyTexts holds the key columns of every row.
+	keyTexts [][]string
 }
 
 // row holds the text of each column, or nil for NULL.
 type row [][]byte
+
+// getFilterColumn names the result of an element of filters in a sample.
+func getFilterColumn(filter string) string {
+	return fmt.Sprint(generatedPrefix, "filter_", slices.Index(filters, filter))
+}
 
 // takeSample reads the table. It leaves the connection's transaction usable if the table is missing.
 func takeSample(ctx context.Context, conn *pgconn.PgConn, table *tableSchema) (*sample, error) {
@@ -56,7 +64,11 @@ func takeSample(ctx context.Context, conn *pgconn.PgConn, table *tableSchema) (*
 	if err != nil || writer == "" {
 		return s, err
 	}
-	reader := conn.ExecParams(ctx, "SELECT *, "+writer+" AS "+writerColumn+" FROM "+table.name, nil, nil, nil, nil)
+	columns := "*"
+	for _, filter := range filters {
+		columns += ", (" + filter + ") IS TRUE AS " + getFilterColumn(filter)
+	}
+	reader := conn.ExecParams(ctx, "SELECT "+columns+", "+writer+" AS "+writerColumn+" FROM "+table.name, nil, nil, nil, nil)
 	s.fields = slices.Clone(reader.FieldDescriptions())
 	result := reader.Read()
 	keyIndexes := s.findColumns(table.listKeyNames())
@@ -69,6 +81,7 @@ func takeSample(ctx context.Context, conn *pgconn.PgConn, table *tableSchema) (*
 		for _, index := range keyIndexes {
 			texts = append(texts, string(current[index]))
 		}
+		s.keyTexts = append(s.keyTexts, texts)
 		key := strings.Join(texts, "\x00")
 		rowsByKey[key] = append(rowsByKey[key], current)
 	}
@@ -100,12 +113,15 @@ func (s *sample) listValues(f family) []string {
 	if f.valueColumn == "" {
 		indexes = s.findColumns(f.columns)
 	}
+	filterIndexes := s.findColumns([]string{getFilterColumn(f.filter)})
 	values := make([]string, rowCount)
 	for ordinal := range values {
 		switch {
+		case f.isList:
+			values[ordinal] = s.formatList(ordinal)
 		case s.rows == nil || indexes == nil || len(s.rows[ordinal]) > 1:
 			values[ordinal] = valueUndefined
-		case len(s.rows[ordinal]) == 0:
+		case len(s.rows[ordinal]) == 0, f.filter != "" && string(s.rows[ordinal][0][filterIndexes[0]]) != "t":
 			values[ordinal] = valueAbsent
 		case f.valueColumn == "":
 			values[ordinal] = s.formatObject(f, s.rows[ordinal][0], indexes)

@@ -59,11 +59,15 @@ type Options struct {
 	Seed      uint64
 	// Plan, unless empty, replaces the seed's steps. An error names the failed step in this form.
 	Plan string
+	// StandbyCount, unless 0, gives each origin that many further replicas, and selects plans with their failovers.
+	StandbyCount int
 	// Without names actions that are replaced by their nested steps, so that a known fault hides no other.
 	Without []string
 	// IgnoresStalls makes a refused read of an undisturbed table a violation even if the machine has stalled.
 	IgnoresStalls bool
-	Statistics    *Statistics
+	// PipelinesWrites adds pipelines to the background writes, which the origin commits in batches.
+	PipelinesWrites bool
+	Statistics      *Statistics
 }
 
 // schedule is one run.
@@ -100,6 +104,9 @@ type schedule struct {
 // RunSchedule returns the first violation, or a failure of the servers.
 func RunSchedule(ctx context.Context, options Options) (err error) {
 	steps := drawSeedPlan(options.Seed)
+	if options.StandbyCount > 0 {
+		steps = drawReplicaPlan(options.Seed)
+	}
 	if options.Plan != "" {
 		if steps, err = parsePlan(options.Plan); err != nil {
 			return err
@@ -163,6 +170,7 @@ func (s *schedule) start() error {
 
 func (s *schedule) createFleet(random *rand.Rand) (err error) {
 	l := drawLayout(rand.New(rand.NewPCG(s.options.Seed, layoutStream)))
+	l.standbyCount = s.options.StandbyCount
 	s.options.Statistics.addCheckCount(fmt.Sprintf("fleets of %+v", l), 1)
 	s.logger.Info("creating the fleet", "layout", fmt.Sprintf("%+v", l))
 	if s.fleet, err = newFleet(s.options.Executable, s.options.Directory, l); err != nil {
@@ -174,11 +182,9 @@ func (s *schedule) createFleet(random *rand.Rand) (err error) {
 	s.fleet.postgresSettings["standby_url"] = formatURL(s.cluster.standbyEndpoint.getAddress())
 	if s.cluster.isFenced {
 		s.fleet.postgresSettings["failover"] = "fenced"
-	} else if s.cluster.sessionAttributes == "" {
-		s.fleet.postgresSettings["promotable_standbys"] = []string{"standby"}
 	}
 	s.client = newClient(s.fleet, &s.oracle, &s.tokenSource)
-	s.client.onStrictRead = func(r read) { s.fleet.locateKey(r.key).evidence.recordStrictRead(r.sentAt) }
+	s.client.onStrictRead = func(r read) { s.fleet.locateKey(r.key).history.recordStrictRead(r.sentAt) }
 	return nil
 }
 
@@ -249,6 +255,10 @@ func (s *schedule) writeContinuously(t *table, random *rand.Rand) {
 	for clock.Sleep(s.ctx, time.Duration(random.Int64N(int64(2*writeInterval)))) == nil {
 		if random.IntN(3) == 0 {
 			_ = s.client.writeRow(s.ctx, t, random)
+			_ = s.client.writeRowConditionally(s.ctx, t)
+			if s.options.PipelinesWrites {
+				s.writePipeline(t, random)
+			}
 		} else {
 			_ = t.runTransaction(s.ctx, newExpander(t.tableSchema, random, &s.tokenSource, 0, sqlRowCount).expandTemplate("{change}"))
 		}

@@ -20,13 +20,15 @@ import (
 )
 
 var (
-	firstSeed      = flag.Uint64("seed", 1, "first seed")
-	scheduleCount  = flag.Uint64("schedules", 12, "number of consecutive seeds")
-	versionList    = flag.String("versions", "15,18", "major versions of PostgreSQL; a seed modulo their number selects one")
-	planText       = flag.String("plan", "", "steps to run instead of each seed's own")
-	withoutList    = flag.String("without", "", "comma-separated actions to leave out")
-	ignoresStalls  = flag.Bool("ignore-stalls", false, "fail on a refused read of an undisturbed table even if the machine has stalled")
-	executablePath = flag.String("executable", "", "absolute path of the lodestar to test; the default is built from this source")
+	firstSeed            = flag.Uint64("seed", 1, "first seed")
+	scheduleCount        = flag.Uint64("schedules", 12, "number of consecutive seeds")
+	replicaScheduleCount = flag.Uint64("replica-schedules", 2, "number of consecutive seeds with origin replicas")
+	versionList          = flag.String("versions", "15,18", "major versions of PostgreSQL; a seed modulo their number selects one")
+	planText             = flag.String("plan", "", "steps to run instead of each seed's own")
+	withoutList          = flag.String("without", "", "comma-separated actions to leave out")
+	ignoresStalls        = flag.Bool("ignore-stalls", false, "fail on a refused read of an undisturbed table even if the machine has stalled")
+	pipelinesWrites      = flag.Bool("pipelined-writes", false, "also write pipelines of several rows, which the origin commits in batches")
+	executablePath       = flag.String("executable", "", "absolute path of the lodestar to test; the default is built from this source")
 )
 
 func requireNoError(t *testing.T, err error) {
@@ -64,7 +66,14 @@ func createTemplates(t *testing.T) (templates []*postgrestest.Server) {
 	return templates
 }
 
-func TestSchedules(t *testing.T) {
+func TestSchedules(t *testing.T) { runSchedules(t, *scheduleCount, 0) }
+
+func TestOriginReplicaSchedules(t *testing.T) {
+	t.Parallel()
+	runSchedules(t, *replicaScheduleCount, 2)
+}
+
+func runSchedules(t *testing.T, count uint64, standbyCount int) {
 	testsize.SkipIfShort(t)
 	logging.Disable()
 	templates, executable, statistics := createTemplates(t), findExecutable(t), &Statistics{}
@@ -72,7 +81,7 @@ func TestSchedules(t *testing.T) {
 	// PostgreSQL would outlive an interrupted test.
 	ctx, stop := signal.NotifyContext(t.Context(), os.Interrupt, syscall.SIGTERM)
 	t.Cleanup(stop)
-	for seed := *firstSeed; seed < *firstSeed+*scheduleCount; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		template := templates[seed%uint64(len(templates))]
 		t.Run(fmt.Sprintf("seed=%d,version=%d", seed, template.Version), func(t *testing.T) {
 			t.Parallel()
@@ -80,8 +89,8 @@ func TestSchedules(t *testing.T) {
 			directory, err := os.MkdirTemp("", fmt.Sprintf("pgmodel-%d-", seed)) //nolint:usetesting // A failure keeps its logs.
 			requireNoError(t, err)
 			err = RunSchedule(ctx, Options{
-				Executable: executable, Template: template, Directory: directory, Seed: seed,
-				Plan: *planText, Without: strings.Split(*withoutList, ","), IgnoresStalls: *ignoresStalls, Statistics: statistics,
+				Executable: executable, Template: template, Directory: directory, Seed: seed, StandbyCount: standbyCount,
+				Plan: *planText, Without: strings.Split(*withoutList, ","), IgnoresStalls: *ignoresStalls, PipelinesWrites: *pipelinesWrites, Statistics: statistics,
 			})
 			if err != nil {
 				t.Fatalf("-versions %d -seed %d: %v\nlogs are in %s", template.Version, seed, err, directory)

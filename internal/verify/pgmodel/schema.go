@@ -84,7 +84,16 @@ type family struct {
 	columns           []string
 	// hasJSONFormats selects JSON arrays and RFC 3339 times.
 	hasJSONFormats bool
+	// filter, unless empty, is an element of filters.
+	filter string
+	isList bool
 }
+
+// filters use only the columns that no step drops, so each sample can evaluate them all. big is often an unchanged TOAST value.
+var filters = []string{"owner < 4", "owner NOT IN (1, 2) AND big IS NOT NULL", "big IS NULL OR owner >= 3", "NOT (big = 'none' OR owner = 0)"}
+
+// filteredFamilyIndex is the index in tableSchema.families of the one with a filter.
+const filteredFamilyIndex = 3
 
 // tableSchema is a table with the key columns and a, b, c, big, owner, first_spare and second_spare.
 // Tables share no type or other object, so a change of one cannot alter another's values.
@@ -119,6 +128,10 @@ func drawTableSchema(random *rand.Rand, index int) *tableSchema {
 		{name: name + "a", valueColumn: "a"},
 		{name: name + "row", columns: pickOne(random, []string{"*"}, []string{"a", "c"}, []string{"b", "a", "big"}), hasJSONFormats: random.IntN(2) == 0},
 		{name: name + "other", valueColumn: pickOne(random, "b", "c", "c", "big")},
+		{name: name + "filtered", valueColumn: "a", filter: filters[slices.Index(tokenTypes, t.tokenType)%len(filters)]},
+	}
+	if len(t.keyColumns) > 1 {
+		t.families = append(t.families, family{name: name + listFamilySuffix, isList: true})
 	}
 	t.definitions = []string{
 		"a " + t.tokenType, "b " + t.tokenType, "c " + t.extraType.sqlType, "big text", "first_spare " + t.tokenType, "second_spare text",
@@ -189,6 +202,9 @@ func (t *tableSchema) formatKeyLiterals(ordinal int) string {
 }
 
 func (f *family) buildKey(keyTexts []string) string {
+	if f.isList {
+		keyTexts = keyTexts[:1]
+	}
 	return strings.Join(append([]string{f.name, "{" + keyTexts[0] + "}"}, keyTexts[1:]...), ":")
 }
 
@@ -200,12 +216,19 @@ func (t *tableSchema) buildMapping(f family) map[string]any {
 	} else {
 		mapping["keys"] = f.buildKey(t.mapKeyColumns(func(column keyColumn) string { return "<" + column.name + ">" }))
 	}
+	if f.isList {
+		mapping["list"] = t.buildMapping(t.families[0])["keys"]
+		return mapping
+	}
 	if f.valueColumn != "" {
 		mapping["value_column"] = f.valueColumn
 	}
 	mapping["writes"] = "all"
 	if f.valueColumn == "" {
 		mapping["columns"] = f.columns
+	}
+	if f.filter != "" {
+		mapping["where"] = f.filter
 	}
 	if f.hasJSONFormats {
 		mapping["array_format"], mapping["time_format"] = "json", "rfc3339"

@@ -73,6 +73,10 @@ var schemaActions = []action{
 	newSQLAction("truncate", "TRUNCATE {name}\n{populate}", "{update}; TRUNCATE {name}; {populate}", "TRUNCATE {leaf}", "TRUNCATE {name}_owners CASCADE; INSERT INTO {name}_owners SELECT generate_series(0, 6)\n{populate}",
 		"SAVEPOINT emptied; TRUNCATE {name}; {bulk}; ROLLBACK TO emptied; {change}").withWeight(2),
 	newSQLAction("maintain", "VACUUM FULL {name}", "VACUUM (FREEZE, ANALYZE) {name}", "CLUSTER {leaf} USING {leaf}_pkey", "REINDEX TABLE CONCURRENTLY {leaf}", "CREATE INDEX CONCURRENTLY ON {leaf} (owner)"),
+	newSQLAction("cluster-plain-table", `DO $$ BEGIN LOCK {name}; IF (SELECT relkind = 'r' FROM pg_class WHERE oid = '{name}'::regclass) AND NOT EXISTS (`+
+		`SELECT FROM pg_attribute WHERE attrelid = '{name}'::regclass AND atthasmissing) THEN CLUSTER {name} USING {name}_pkey; END IF; END $$; {change}`).withScope(scopeLock).withWeight(2),
+	newSQLAction("hide-in-rewrite", "TRUNCATE {leaf}; CLUSTER {leaf} USING {leaf}_pkey\n{populate}", "CLUSTER {leaf} USING {leaf}_pkey; TRUNCATE {leaf}\nVACUUM FULL {name}\n{populate}",
+		"ALTER TABLE {name} ALTER a TYPE {type} USING '{token}'; CLUSTER {leaf} USING {leaf}_pkey"),
 	newSQLAction("rewrite-catalogs", "VACUUM FULL pg_class, pg_attribute, pg_enum, pg_inherits, pg_publication, pg_publication_rel", "VACUUM FREEZE").withScope(scopeFleet).withStandby(),
 	newSQLAction("alter-type", "ALTER TABLE {name} ALTER a DROP DEFAULT, ALTER a TYPE {other_type} USING '{token}'", "{update}; ALTER TABLE {name} ALTER a TYPE {type} USING '{token}'",
 		"ALTER TABLE {name} ALTER big TYPE varchar; {change}; ALTER TABLE {name} ALTER big TYPE text").withWeight(2),

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"sync"
 	"time"
 
@@ -119,7 +120,9 @@ func (r *stepRun) revealRowsDuring(run func()) {
 	for ordinal := firstRow; ordinal < min(firstRow+revealedRowCount, rowCount); ordinal++ {
 		readers.Go(func() {
 			_ = clock.Sleep(r.ctx, time.Duration(ordinal-firstRow)*2*time.Millisecond)
-			_ = r.client.readKeys(r.ctx, r.client.drawServer(), r.target.listKeys(ordinal, ordinal+1), false) // A refusal is allowed.
+			// The reads of one key must not overlap.
+			keys := slices.DeleteFunc(r.target.listKeys(ordinal, ordinal+1), func(key string) bool { return isListKey(key) && ordinal%2 == 1 })
+			_ = r.client.readKeys(r.ctx, r.client.drawServer(), keys, false) // A refusal is allowed.
 		})
 	}
 	run()

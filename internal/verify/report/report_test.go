@@ -24,7 +24,7 @@ func TestTimelineCountsEachSecond(t *testing.T) {
 	addRead(999*time.Millisecond, 0, history.SourceLocal)
 	addRead(time.Second, 0, history.SourceOrigin)
 	addRead(time.Second, time.Second, history.SourceLocal)
-	audits := checker.NewAuditCollector("")
+	audits := checker.NewAuditCollector()
 	audits.AddAudit(checker.Audit{
 		Budget: 50, BudgetChanges: [][2]int64{{0, 80}, {8500, 50}}, NowUnixMillis: 9000, ReadsPerMillisecond: [][2]int64{{7500, 3}, {8500, 4}},
 	}, from.Add(2*time.Second), from.Add(2*time.Second))

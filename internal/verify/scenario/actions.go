@@ -82,6 +82,9 @@ var actions = map[string]action{
 	"stall":      {required: "on", optional: "count share", perform: (*invocation).startStalls},
 	"end_stalls": {perform: func(i *invocation, _ context.Context) error { return i.endStalls() }},
 
+	"promote":     {required: "on", perform: (*invocation).promoteOrigins},
+	"wait_active": {required: "on", perform: (*invocation).waitUntilActive},
+
 	"raise_budget": {required: "count", perform: (*invocation).setBudget},
 	"reset_budget": {perform: (*invocation).setBudget},
 

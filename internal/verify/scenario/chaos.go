@@ -28,14 +28,27 @@ const missRecoveryChecks = `recovery_checks = ["fresh_at_any_latency >= 80%", "a
 //go:embed chaos.toml
 var chaosFile []byte
 
-// PostgresChaosWriteFactor multiplies the write rate of a chaos run on PostgreSQL, so that the SQL
+// postgresChaosWriteFactor multiplies the write rate of a chaos run on PostgreSQL, so that the SQL
 // writes outnumber those of the RESP pipelines.
-const PostgresChaosWriteFactor = 4
+const postgresChaosWriteFactor = 4
+
+// AdaptChaosToPostgres multiplies the write rate of a scenario from GenerateChaos. Without inline values, each write
+// can cost an origin read. If those exceed the budget, no fleet could meet the recovery checks, so the budget
+// rises by the added writes once the last round has ended.
+func (s *Scenario) AdaptChaosToPostgres() {
+	addedRate := (postgresChaosWriteFactor - 1) * s.Load.WriteRate
+	s.Load.WriteRate += addedRate
+	if s.Fleet.LogInlineLimit == 0 && s.Load.WriteRate > float64(s.Fleet.OriginBudget) {
+		raise := newStep("raise_budget")
+		raise.Count = int(addedRate)
+		s.Steps = append(s.Steps, raise)
+	}
+}
 
 // GenerateChaos returns a scenario whose fleet, load and faults depend only on its
 // arguments. duration is the sum of the steps' delays; waits for recovery add to it.
 // size decides only whether the bound on memory applies.
-func GenerateChaos(seed uint64, duration time.Duration, size Size, gatewaysPerRegion, shardCount int) (*Scenario, error) {
+func GenerateChaos(seed uint64, duration time.Duration, size Size, gatewaysPerRegion, shardCount, originReplicaCount int) (*Scenario, error) {
 	if duration < minChaosDuration || duration > maxChaosDuration {
 		return nil, fmt.Errorf("--duration is %v, expected %v to %v", duration, minChaosDuration, maxChaosDuration)
 	}
@@ -48,9 +61,12 @@ func GenerateChaos(seed uint64, duration time.Duration, size Size, gatewaysPerRe
 	}
 	s.Seed, s.SpareNodes = seed, slices.Repeat(s.Fleet.GetRegionNames(), shardCount)
 	s.Fleet.BasePort, s.Fleet.NetworkFaults = 0, true
-	s.Fleet.GatewaysPerRegion = gatewaysPerRegion
+	s.Fleet.GatewaysPerRegion, s.Fleet.OriginReplicas = gatewaysPerRegion, originReplicaCount
+	if err := s.Fleet.Check(); err != nil {
+		return nil, err
+	}
 	if gatewaysPerRegion != 0 {
-		if err := errors.Join(s.Fleet.Check(), s.Clients.UnmarshalText([]byte(chaosGatewayClients))); err != nil {
+		if err := s.Clients.UnmarshalText([]byte(chaosGatewayClients)); err != nil {
 			return nil, err
 		}
 	}

@@ -79,8 +79,8 @@ func (c *chaosPlanner) drawDiskAction() string {
 
 // planStart starts a stopped process, after diskAction if the promises cover that.
 func (c *chaosPlanner) planStart(at time.Duration, p *plannedProcess, diskAction string) {
-	mayLoseDisk := p.Role == pki.RoleCache || p == c.round.damagedReplica
-	hasState := p.Role == pki.RoleCache || p.Role == pki.RoleLog
+	mayLoseDisk := p.Role == pki.RoleCache || p == c.round.damagedReplica || p == c.round.damagedOrigin
+	hasState := p.Role == pki.RoleCache || p.Role == pki.RoleLog || p.Role == pki.RoleOrigin && c.round.damagedOrigin != nil
 	switch {
 	case hasState && (diskAction == "copy_disk" || diskAction == "restore_disk" && !p.hasDiskCopy):
 		p.hasDiskCopy = true
@@ -101,6 +101,33 @@ func (c *chaosPlanner) endFault(at time.Duration, p *plannedProcess) {
 	next := at + time.Duration(c.random.Int64N(int64(500*time.Millisecond)))
 	if next < c.round.length && c.random.IntN(5) == 0 {
 		choose(c.random, c.killProcess, c.pauseProcess)(next, p)
+	}
+}
+
+// planOriginChange starts a round of a fleet with origin replicas. A promotion also moves the preferred replica, and so the later faults' target.
+func (c *chaosPlanner) planOriginChange() {
+	origins := c.selectProcesses(hasRole(pki.RoleOrigin))
+	c.round.damagedOrigin = choose(c.random, origins...)
+	if c.random.IntN(2) == 0 {
+		c.addStep(0, "promote", choose(c.random, origins...))
+	}
+}
+
+// planRegionOutage silences every process of a region, and then resumes or restarts each.
+func (c *chaosPlanner) planRegionOutage(at time.Duration, _ pki.Role) {
+	if c.random.IntN(3) != 0 {
+		return
+	}
+	end, isRestart := c.drawEnd(at), c.random.IntN(2) == 0
+	for _, p := range c.selectProcesses(hasNoFaultAt(at), isInRegion(choose(c.random, c.regions...))) {
+		c.addStep(at, "pause", p)
+		if isRestart {
+			c.addStep(end, "kill", p)
+			c.planStart(end, p, "wipe")
+		} else {
+			c.addStep(end, "resume", p)
+			c.endFault(end, p)
+		}
 	}
 }
 

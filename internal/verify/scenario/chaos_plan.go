@@ -45,6 +45,8 @@ type chaosRound struct {
 	// damagedReplica is the one log replica whose disk the round may replace. A
 	// committed record is on two disks, so it survives on one.
 	damagedReplica *plannedProcess
+	// damagedOrigin is the same for origin replicas. It is nil without standbys.
+	damagedOrigin *plannedProcess
 }
 
 type timedStep struct {
@@ -76,6 +78,9 @@ func planChaos(random *rand.Rand, members []localcluster.Member, spareCount int,
 			c.regions = append(c.regions, member.Region)
 		}
 	}
+	if origins := c.selectProcesses(hasRole(pki.RoleOrigin)); len(origins) > 1 && origins[0].Name == string(pki.RoleOrigin) {
+		origins[0].Name = firstOriginSelector
+	}
 	for remaining := duration - finalInterval; remaining > 0; {
 		length := choose(random, 8*time.Second, 15*time.Second, 30*time.Second)
 		if remaining-length < minChaosDuration {
@@ -100,6 +105,10 @@ func (c *chaosPlanner) planRound(length time.Duration) {
 	if len(c.selectProcesses(hasRole(pki.RoleGateway))) > 0 {
 		roles = append(roles, pki.RoleGateway, pki.RoleGateway)
 	}
+	if origins := c.selectProcesses(hasRole(pki.RoleOrigin), isInShard(0)); len(origins) > 1 {
+		c.planOriginChange()
+		roles, kinds = append(roles, pki.RoleOrigin, pki.RoleOrigin), append(kinds, (*chaosPlanner).planRegionOutage)
+	}
 	roles = drawSubset(c.random, roles)
 	meanInterval := choose(c.random, 300*time.Millisecond, 700*time.Millisecond, 1500*time.Millisecond)
 	for _, p := range c.processes {
@@ -115,6 +124,7 @@ func (c *chaosPlanner) planRound(length time.Duration) {
 	c.addCutSteps()
 
 	slices.SortStableFunc(c.round.steps, func(a, b timedStep) int { return cmp.Compare(a.at, b.at) })
+	c.replaceWitnessedStops()
 	previous := -roundInterval
 	for _, next := range c.round.steps {
 		next.After.Duration, previous = next.at-previous, next.at

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 	"strings"
@@ -15,7 +16,7 @@ import (
 
 func generateChaos(t *testing.T, seed uint64, duration time.Duration, gatewaysPerRegion int) *Scenario {
 	t.Helper()
-	generated, err := GenerateChaos(seed, duration, SizeFull, gatewaysPerRegion, 1)
+	generated, err := GenerateChaos(seed, duration, SizeFull, gatewaysPerRegion, 1, 1)
 	if err != nil {
 		t.Fatalf("seed %d: %v", seed, err)
 	}
@@ -146,6 +147,17 @@ func TestChaosStaysWithinThePromises(t *testing.T) {
 	}
 }
 
+func TestChaosOnPostgresRaisesOnlyABudgetThatItsWritesExceed(t *testing.T) {
+	// Seeds 90721 and 90732 have a budget of 500, and only the first has no inline values. Seed 1 has a budget of 2,000.
+	for seed, expectedCount := range map[uint64]int{90721: 450, 90732: 0, 1: 0} {
+		s := generateChaos(t, seed, 10*time.Second, 0)
+		s.AdaptChaosToPostgres()
+		if last := s.Steps[len(s.Steps)-1]; last.Count != expectedCount || s.Load.WriteRate != 600 || s.Check() != nil {
+			t.Errorf("seed %d: last step is %+v, write rate %v and error %v, expected a count of %d, 600 and none", seed, last, s.Load.WriteRate, s.Check(), expectedCount)
+		}
+	}
+}
+
 func TestViolationShowsThePrecedingFaults(t *testing.T) {
 	start := time.Now()
 	var recorded timeline
@@ -158,5 +170,34 @@ func TestViolationShowsThePrecedingFaults(t *testing.T) {
 	text := strings.Join(strings.Fields(report.String()), " ")
 	if expected := "0.000000s kill log-0 1.000000s cut r0>r1 2.000000s pause origin in effect: cut r0>r1"; !strings.Contains(text, expected) || strings.Contains(text, "heal") {
 		t.Errorf("report is %q, expected it to contain %q and no later step", text, expected)
+	}
+}
+
+func TestChaosDamagesOneOriginReplicaInARound(t *testing.T) {
+	stepCounts := map[string]int{}
+	for seed := range uint64(10) {
+		s, err := GenerateChaos(seed, time.Minute, SizeFull, 0, 1, 3)
+		if err != nil {
+			t.Fatal(err)
+		}
+		damagedName := ""
+		for _, step := range s.Steps {
+			if step.Do.name == "wait_ready" {
+				damagedName = ""
+			}
+			if !strings.HasPrefix(step.On, "origin-") {
+				continue
+			}
+			if stepCounts[step.Do.name]++; step.Do.name == "wipe" || step.Do.name == "restore_disk" {
+				if damagedName = cmp.Or(damagedName, step.On); damagedName != step.On {
+					t.Fatalf("seed %d: one round damages %s and %s", seed, damagedName, step.On)
+				}
+			}
+		}
+	}
+	for _, action := range []string{"promote", "kill", "stop", "pause", "wipe", "restore_disk"} {
+		if stepCounts[action] == 0 {
+			t.Errorf("no seed has the step %s on an origin replica", action)
+		}
 	}
 }

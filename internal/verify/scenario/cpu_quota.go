@@ -25,12 +25,14 @@ func (s *Scenario) getQuotas() map[pki.Role]float64 {
 	return quotas
 }
 
-// getEnvironments gives each limited process one thread, as on a one-core machine.
+// getEnvironments gives each limited process one thread, as on a one-core machine, and applies HostCores to the others.
 func (s *Scenario) getEnvironments() map[pki.Role][]string {
 	environments := map[pki.Role][]string{}
 	for _, role := range servingRoles {
 		if s.getQuotas()[role] > 0 || len(s.getSharedCores()) > 0 {
 			environments[role] = []string{"GOMAXPROCS=1"}
+		} else if s.HostCores > 0 {
+			environments[role] = []string{fmt.Sprint("GOMAXPROCS=", s.HostCores)}
 		}
 	}
 	return environments

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/security/pki"
@@ -31,12 +29,14 @@ type monitor struct {
 
 	mutex                  sync.Mutex // guards the fields below
 	samples, kernelSamples map[*process][]scoring.Sample
+	// machineSamples are the results of readMachineSample.
+	machineSamples []scoring.Sample
 }
 
 func startMonitor(ctx context.Context, fleet *localcluster.Fleet) *monitor {
 	m := &monitor{fleet: fleet, samples: map[*process][]scoring.Sample{}}
 	m.kernelSamples = map[*process][]scoring.Sample{}
-	m.audits = checker.NewAuditCollector(ListOriginAddrs(fleet.GetSettings())...)
+	m.audits = checker.NewAuditCollector(ListAuditSources(fleet.GetSettings())...)
 	m.audits.Client = fleet.GetProcesses(pki.RoleOrigin)[0].HTTPClient
 	ctx, m.cancel = context.WithCancel(ctx)
 	m.sampleFleet(ctx)
@@ -47,7 +47,14 @@ func startMonitor(ctx context.Context, fleet *localcluster.Fleet) *monitor {
 			}
 		})
 	}
+	m.pollers.Go(func() { m.pollMachine(ctx) })
 	return m
+}
+
+func (m *monitor) pollMachine(ctx context.Context) {
+	for clock.Sleep(ctx, sampleInterval) == nil {
+		m.sampleMachine()
+	}
 }
 
 func (m *monitor) stopPolling() {
@@ -56,6 +63,7 @@ func (m *monitor) stopPolling() {
 }
 
 func (m *monitor) sampleFleet(ctx context.Context) {
+	m.sampleMachine()
 	for _, p := range m.fleet.GetProcesses() {
 		m.sampleProcess(ctx, p)
 	}
@@ -66,7 +74,7 @@ func (m *monitor) sampleProcess(ctx context.Context, p *process) {
 	if p.Role == pki.RoleOrigin {
 		_ = m.fetchOriginAudit(ctx, p)
 	}
-	m.sampleResidentMemory(p)
+	m.sampleKernel(p)
 	if !p.IsResponsive() {
 		return
 	}
@@ -95,15 +103,16 @@ func (m *monitor) fetchOriginAudit(ctx context.Context, origin *process) error {
 	if !origin.IsResponsive() {
 		return fmt.Errorf("%s is stopped or paused", origin.Name)
 	}
-	return m.audits.FetchShardAudit(ctx, origin.GetShardIndex())
+	sources := ListAuditSources(m.fleet.GetSettings())
+	return m.audits.FetchSourceAudit(ctx, sources[slices.IndexFunc(sources, func(source checker.AuditSource) bool { return source.HTTPAddr == origin.HTTPAddr })])
 }
 
-// ListOriginAddrs returns the HTTP address of each shard's origin.
-func ListOriginAddrs(fleet *config.Fleet) (addrs []string) {
-	for _, shard := range fleet.ListShards() {
-		addrs = append(addrs, shard.GetOrigin().HTTPAddr)
+// ListAuditSources returns every origin replica.
+func ListAuditSources(fleet *config.Fleet) (sources []checker.AuditSource) {
+	for _, origin := range fleet.ListServers(pki.RoleOrigin) {
+		sources = append(sources, checker.AuditSource{Shard: origin.Shard.GetIndex(), Replica: origin.Index, HTTPAddr: origin.HTTPAddr})
 	}
-	return addrs
+	return sources
 }
 
 // getOriginReadTotal returns the reads of all origin processes, as last audited.
@@ -121,16 +130,11 @@ func (m *monitor) observeProcess(p *process) scoring.Process {
 	return scoring.Process{Name: p.Name, LogFile: p.LogFile, Samples: slices.Clone(m.samples[p]), KernelSamples: slices.Clone(m.kernelSamples[p])}
 }
 
-// sampleResidentMemory does nothing on a system without /proc.
-func (m *monitor) sampleResidentMemory(p *process) {
-	entry, err := procfs.NewProc(p.GetLatestPID())
-	if err != nil || !p.IsRunning() {
-		return
-	}
-	if stat, err := entry.Stat(); err == nil {
+// sampleKernel does nothing on a system without /proc.
+func (m *monitor) sampleKernel(p *process) {
+	if sample, err := readKernelSample(p.GetLatestPID()); err == nil && p.IsRunning() {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		metrics := map[string]float64{scoring.MemorySeries: float64(stat.ResidentMemory())}
-		m.kernelSamples[p] = append(m.kernelSamples[p], scoring.Sample{At: time.Now(), Metrics: metrics})
+		m.kernelSamples[p] = append(m.kernelSamples[p], sample)
 	}
 }

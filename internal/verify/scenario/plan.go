@@ -17,6 +17,7 @@ import (
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/history"
 	"example.com/lodestar/internal/verify/loadgen"
+	"example.com/lodestar/internal/verify/localcluster"
 	"example.com/lodestar/internal/verify/scoring"
 )
 
@@ -36,7 +37,7 @@ type Plan struct {
 		At    instant `toml:"at"`
 		Count int     `toml:"count"`
 	} `toml:"burst"`
-	// Windows select nodes with REGION, REGION:N for the first N cache nodes of a region, or gateway.
+	// Windows select nodes with REGION, REGION:N for the first N cache nodes of a region, gateway or sidecar.
 	Windows []Window `toml:"windows"`
 
 	source layer
@@ -122,7 +123,7 @@ func (p *Plan) listFilters(start time.Time, nodes []history.Node) (filters []his
 	return filters, nil
 }
 
-// selectNodes returns the names of the nodes that a comma-separated list of REGION, REGION:N or gateway selects.
+// selectNodes returns the names of the nodes that a comma-separated list of REGION, REGION:N, gateway or sidecar selects.
 func selectNodes(list string, nodes []history.Node) (names []string, err error) {
 	for selector := range strings.FieldsFuncSeq(list, func(character rune) bool { return character == ',' || character == ' ' }) {
 		region, countText, _ := strings.Cut(selector, ":")
@@ -132,13 +133,15 @@ func selectNodes(list string, nodes []history.Node) (names []string, err error) 
 			group := node.Region
 			if node.IsGateway {
 				group = string(pki.RoleGateway)
+			} else if node.IsSidecar {
+				group = string(localcluster.RoleSidecar)
 			}
 			if group == region && remainingCount > 0 {
 				names, remainingCount = append(names, node.Name), remainingCount-1
 			}
 		}
 		if err != nil || len(names) == previousCount {
-			return nil, fmt.Errorf("selector is %q, expected REGION, REGION:N or gateway with at least one node", selector)
+			return nil, fmt.Errorf("selector is %q, expected REGION, REGION:N, gateway or sidecar with at least one node", selector)
 		}
 	}
 	return names, nil

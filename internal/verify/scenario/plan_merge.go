@@ -61,7 +61,7 @@ func MergeParts(parts []*PartResult, cpuSamples map[string][]CPUSample) (*scorin
 		}
 		names, _ := selectNodes(window.On, total.Nodes) // listFilters has checked it.
 		for _, node := range total.Nodes {
-			if len(names) == 0 && !node.IsGateway || slices.Contains(names, node.Name) {
+			if len(names) == 0 && !node.IsGateway && !node.IsSidecar || slices.Contains(names, node.Name) {
 				scored.Processes = append(scored.Processes, observeMachine(node.Name, cpuSamples[node.Name], filter))
 			}
 		}
@@ -74,6 +74,15 @@ func MergeParts(parts []*PartResult, cpuSamples map[string][]CPUSample) (*scorin
 	total.Checked.CheckBudget(checker.Options{Audits: total.Audits, ShardCount: history.CountShards(total.Nodes), FleetBudget: total.OriginBudget})
 	merged.Conclude(total.Checked)
 	return merged, nil
+}
+
+// GetEnd returns when the load of the result's plan ended.
+func (total *PartResult) GetEnd() (time.Time, error) {
+	plan, err := parsePlan(layer{total.PlanName, []byte(total.PlanText)})
+	if err != nil {
+		return time.Time{}, err
+	}
+	return total.Start.Add(plan.GetDuration()), nil
 }
 
 // sumParts requires exactly one result from each generator of one run.

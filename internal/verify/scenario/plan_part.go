@@ -36,7 +36,7 @@ const (
 type PlanRun struct {
 	// Start is when the load starts, on each generator's wall clock.
 	Start time.Time `json:"start"`
-	// Nodes lists every cache node and gateway, and Generators every generator with the address of its exchange.
+	// Nodes lists every cache node, gateway and sidecar, and Generators every generator with the address of its exchange.
 	Nodes      []history.Node  `json:"nodes"`
 	Generators []history.Node  `json:"generators"`
 	Dataset    dataset.Dataset `json:"dataset"`
@@ -60,8 +60,8 @@ type PartOptions struct {
 	Index int
 	// Listener serves the exchange. Its clients need Token.
 	Listener net.Listener
-	// OriginHTTPAddrs is indexed by shard.
-	OriginHTTPAddrs []string
+	// AuditSources lists every origin replica.
+	AuditSources []checker.AuditSource
 	// TLS, Token and HTTPClient reach the fleet and the other generators.
 	TLS        *tls.Config
 	Token      string
@@ -120,7 +120,7 @@ func RunPart(ctx context.Context, options PartOptions) (*PartResult, error) {
 	go func() { _ = server.Serve(p.Listener) }() // The peers report a failure.
 	defer func() { _ = server.Close() }()
 
-	audits := checker.NewAuditCollector(p.OriginHTTPAddrs...)
+	audits := checker.NewAuditCollector(p.AuditSources...)
 	audits.Client = p.HTTPClient
 	if err := p.prepareLoad(ctx, audits); err != nil {
 		return nil, fmt.Errorf("before the start at %s: %w", p.result.Start.Format(time.RFC3339), err)
@@ -171,8 +171,9 @@ func (p *part) connectGenerator(ctx context.Context) error {
 		Nodes: p.Nodes, Dataset: p.Dataset, DrawnItems: p.PreloadedItems, Seed: p.Seed, TLS: p.TLS, Token: p.Token,
 		Part: &loadgen.Part{Index: p.Index, Start: p.Start}, Clients: p.Clients,
 		Sample:       &loadgen.Sample{Keys: []history.Key{p.burstKey}, PlannedReadCount: p.Plan.Load.ReadRate * p.LoadScale * p.Plan.GetDuration().Seconds()},
-		TallyFilters: filters, ExplainsMisses: true,
+		TallyFilters: filters, ExplainsMisses: true, PlannedMix: (&Scenario{Load: p.Plan.Load, LoadScale: p.LoadScale}).getMix(loadgen.Mix{}),
 	}
+	options.Part.Host, _, _ = net.SplitHostPort(p.Generators[p.Index].Addr)
 	for _, generator := range p.Generators {
 		options.Part.Regions = append(options.Part.Regions, generator.Region)
 	}

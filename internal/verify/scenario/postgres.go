@@ -11,7 +11,7 @@ import (
 
 // createTables makes PostgreSQL the origin of the run's fleet.
 func (r *run) createTables(ctx context.Context, serverURL string) (err error) {
-	if r.tables, err = sqltables.Create(ctx, serverURL, r.directory, r.scenario.Fleet.GetDataset()); err != nil {
+	if r.tables, err = sqltables.Create(ctx, serverURL, r.directory, r.scenario.Fleet.GetDataset(), r.scenario.Fleet.GetShardCount()); err != nil {
 		return fmt.Errorf("--postgres: %w", err)
 	}
 	r.scenario.Fleet.Postgres = r.tables.Config

@@ -46,6 +46,9 @@ func (r *run) printProgress(ctx context.Context, start time.Time) {
 		r.printer.printLine("%4.0fs  %swrites %s | origin %d of %d", time.Since(start).Seconds(), &line,
 			formatPercentage(all, history.Acknowledged), originReads, int64(r.scenario.Fleet.OriginBudget)+r.addedBudget.Load())
 		misses := r.generator.TakeMisses()
+		if len(misses) > 0 {
+			r.printer.printLine("       cores: %v", r.monitor.measureCPUUse(auditedUntil.Add(-time.Second), auditedUntil))
+		}
 		for _, cause := range misses[:min(len(misses), maxMissLines)] {
 			r.printer.printLine("       %s", cause)
 		}

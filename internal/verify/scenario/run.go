@@ -38,7 +38,7 @@ const (
 )
 
 // servingRoles are the roles that clients connect to. Each is a node in the promises.
-var servingRoles = []pki.Role{pki.RoleCache, pki.RoleGateway}
+var servingRoles = []pki.Role{pki.RoleCache, pki.RoleGateway, localcluster.RoleSidecar}
 
 // RunOptions say how to run a scenario.
 type RunOptions struct {
@@ -55,7 +55,8 @@ type RunOptions struct {
 	// PostgresURL, unless empty, names a database in which the run creates, and then drops, the origin's tables.
 	PostgresURL string
 	// OnFleetReady, if not nil, is called before the load starts. Its error ends the run.
-	OnFleetReady func(*localcluster.Fleet) error
+	// ctx ends before the fleet's directory is removed.
+	OnFleetReady func(ctx context.Context, fleet *localcluster.Fleet) error
 	// RunBesideSteps, if not nil, runs while the steps do. It returns once ctx has ended.
 	RunBesideSteps func(ctx context.Context, fleet *localcluster.Fleet)
 }
@@ -87,6 +88,8 @@ type run struct {
 	// peakRate and capacityNote are set by applyCapacityShare.
 	peakRate     float64
 	capacityNote string
+	// runOperations is FleetOptions.RunOperations.
+	runOperations func(*history.History)
 
 	marks map[string]time.Time
 	// resolvedNames maps each dynamic selector to its process.
@@ -113,6 +116,9 @@ func Run(ctx context.Context, scenario *Scenario, options RunOptions) (_ *scorin
 	if !options.KeepsDirectory {
 		defer func() { err = errors.Join(err, os.RemoveAll(r.directory)) }()
 	}
+	runContext, endRun := context.WithCancel(ctx)
+	defer endRun()
+	go scenario.keepHeapFloor(runContext)
 	config, mix := &scenario.Fleet, scenario.getMix(loadgen.Mix{})
 	r.printer.printLine("%s: %s\n%d regions x %d nodes, %v apart; %d items; %.0f key reads/s; %.0f writes/s. Starting in %s",
 		scenario.Name, scenario.Description, config.Regions, config.NodesPerRegion, config.RegionRTT, config.Items,
@@ -131,7 +137,7 @@ func Run(ctx context.Context, scenario *Scenario, options RunOptions) (_ *scorin
 	}
 	defer func() { err = errors.Join(err, r.fleet.Close()) }()
 	if options.OnFleetReady != nil {
-		if err := options.OnFleetReady(r.fleet); err != nil {
+		if err := options.OnFleetReady(runContext, r.fleet); err != nil {
 			return nil, err
 		}
 	}
@@ -181,7 +187,8 @@ func (r *run) connectClients(ctx context.Context, explainsMisses bool) (err erro
 	options := loadgen.Options{
 		Dataset: r.scenario.Fleet.GetDataset(), Seed: r.scenario.Seed,
 		RegionRoundTrip: r.scenario.Fleet.RegionRTT.Duration, FaultsPath: r.fleet.GetFaultsPath(),
-		Clients: r.scenario.Clients, TallyFilters: r.scenario.listEmptyFilters(len(r.fleet.GetProcesses(servingRoles...))), ExplainsMisses: explainsMisses,
+		PlannedMix: r.scenario.getMix(loadgen.Mix{}),
+		Clients:    r.scenario.Clients, TallyFilters: r.scenario.listEmptyFilters(len(r.fleet.GetProcesses(servingRoles...))), ExplainsMisses: explainsMisses,
 	}
 	if r.scenario.IsSampled {
 		options.Sample = new(loadgen.Sample)
@@ -197,8 +204,8 @@ func (r *run) connectClients(ctx context.Context, explainsMisses bool) (err erro
 		options.TLS, options.Token = operator.TLS, operator.Token
 	}
 	for _, node := range r.fleet.GetProcesses(servingRoles...) {
-		listed := history.Node{Name: node.Name, Region: node.Region, Addr: node.RESPAddr, IsGateway: node.Role == pki.RoleGateway}
-		if !listed.IsGateway {
+		listed := history.Node{Name: node.Name, Region: node.Region, Addr: node.RESPAddr, IsGateway: node.Role == pki.RoleGateway, IsSidecar: node.Role == localcluster.RoleSidecar}
+		if node.Role == pki.RoleCache {
 			listed.Shard = r.scenario.Fleet.GetShardCount().GetShard(node.GetShardIndex())
 		}
 		options.Nodes = append(options.Nodes, listed)
@@ -311,6 +318,9 @@ func (r *run) runSteps(ctx context.Context) error {
 		if err := r.runStep(ctx, step); err != nil {
 			return fmt.Errorf("step %d (%s): %w", index+1, strings.TrimSpace(step.Do.name+" "+step.On), err)
 		}
+	}
+	if r.runOperations != nil {
+		r.runOperations(r.history)
 	}
 	return r.setMark(ctx, markEnd)
 }

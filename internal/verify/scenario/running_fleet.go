@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -34,6 +35,11 @@ type FleetOptions struct {
 	Seed      uint64
 	// Progress receives a line for each second. It is required.
 	Progress io.Writer
+	// ExplainsMisses adds the causes of each second's misses to Progress.
+	ExplainsMisses bool
+	// RunOperations, if not nil, runs after Duration, and the load lasts until it returns.
+	// The caller can score the history once VerifyFleet has returned.
+	RunOperations func(*history.History)
 }
 
 // VerifyFleet applies load to a fleet that it does not control, while the caller
@@ -45,25 +51,25 @@ func VerifyFleet(ctx context.Context, options FleetOptions) (*scoring.Report, er
 		return nil, err
 	}
 	operator := options.Operator
-	originAddrs := ListOriginAddrs(operator.Fleet)
-	for _, addr := range originAddrs {
-		if err := checkOriginIsUnwritten(ctx, &process{Name: "origin", HTTPAddr: addr, HTTPClient: operator.HTTPClient}); err != nil {
+	sources := ListAuditSources(operator.Fleet)
+	for _, source := range sources {
+		if err := checkOriginIsUnwritten(ctx, &process{Name: "origin", HTTPAddr: source.HTTPAddr, HTTPClient: operator.HTTPClient}); err != nil {
 			return nil, err
 		}
 	}
-	audits := checker.NewAuditCollector(originAddrs...)
+	audits := checker.NewAuditCollector(sources...)
 	audits.Client = operator.HTTPClient
 	if err := audits.FetchAudit(ctx); err != nil {
 		return nil, err
 	}
 	r := &run{
 		scenario: options.buildScenario(int(checker.FindBudget(audits.GetAudits(), time.Now()))), fleetBudget: operator.Fleet.Origin.Budget,
-		printer: &progressPrinter{output: options.Progress}, marks: map[string]time.Time{},
+		printer: &progressPrinter{output: options.Progress}, marks: map[string]time.Time{}, runOperations: options.RunOperations,
 	}
 	var err error
 	r.generator, err = loadgen.New(ctx, loadgen.Options{
 		Nodes: options.Nodes, Dataset: r.scenario.Fleet.GetDataset(), RegionRoundTrip: options.RegionRTT, Seed: options.Seed,
-		TLS: operator.TLS, Token: operator.Token,
+		TLS: operator.TLS, Token: operator.Token, ExplainsMisses: options.ExplainsMisses,
 	})
 	if err != nil {
 		return nil, err
@@ -86,6 +92,10 @@ func VerifyFleet(ctx context.Context, options FleetOptions) (*scoring.Report, er
 }
 
 func (o *FleetOptions) validate() error {
+	if o.Operator.Fleet.Origin.Postgres != nil {
+		return errors.New("the config file has origin.postgres, expected the simulated origin: verify-fleet overwrites keys, and checks reads against the simulated origin's data set; " +
+			"for a fleet in front of PostgreSQL, run lodestar audit, which only reads")
+	}
 	if o.Duration <= 0 || o.RegionRTT < 0 {
 		return fmt.Errorf("duration is %v and region round trip is %v, expected above 0 and at least 0", o.Duration, o.RegionRTT)
 	}
@@ -120,10 +130,11 @@ func checkOriginIsUnwritten(ctx context.Context, origin *process) error {
 	return nil
 }
 
-// startAuditMonitor returns a monitor that collects audits and no metrics.
+// startAuditMonitor returns a monitor that collects audits and this machine's CPU use, and no process's metrics.
 func startAuditMonitor(ctx context.Context, audits *checker.AuditCollector, interval time.Duration) *monitor {
 	m := &monitor{audits: audits}
 	ctx, m.cancel = context.WithCancel(ctx)
 	m.pollers.Go(func() { audits.Poll(ctx, interval) })
+	m.pollers.Go(func() { m.pollMachine(ctx) })
 	return m
 }

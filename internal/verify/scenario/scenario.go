@@ -67,6 +67,8 @@ type Scenario struct {
 	// CapacityShare, unless it is 0, scales Load to that share of the fleet's capacity, which a full-size run measures first.
 	CapacityShare float64   `toml:"capacity_share"`
 	CPUQuota      CPUQuotas `toml:"cpu_quota"`
+	// HostCores, unless it is 0, is the GOMAXPROCS of each node and gateway, as on hosts with that many cores.
+	HostCores uint8 `toml:"host_cores"`
 	// SharedCores holds lists of selectors. The processes of each list share one core.
 	SharedCores []string `toml:"shared_cores"`
 	// RecoveryChecks must come to hold in every region after the last step, under load, within

@@ -14,14 +14,17 @@ import (
 // selectorSpare names the nodes of Scenario.SpareNodes.
 const selectorSpare = "spare"
 
+const firstOriginSelector = "origin-0"
+
 // A dynamic selector names a process by its state. It is resolved at its first
 // use, and names the same process from then on.
 var dynamicSelectors = map[string]struct {
 	role    pki.Role
 	matches func(first, second localcluster.Metrics) bool
 }{
-	"log-leader":   {pki.RoleLog, func(_, metrics localcluster.Metrics) bool { return metrics["lodestar_log_is_leader"] == 1 }},
-	"log-follower": {pki.RoleLog, func(_, metrics localcluster.Metrics) bool { return metrics["lodestar_log_is_leader"] == 0 }},
+	"log-leader":    {pki.RoleLog, func(_, metrics localcluster.Metrics) bool { return metrics["lodestar_log_is_leader"] == 1 }},
+	"log-follower":  {pki.RoleLog, func(_, metrics localcluster.Metrics) bool { return metrics["lodestar_log_is_leader"] == 0 }},
+	"origin-active": {pki.RoleOrigin, func(_, metrics localcluster.Metrics) bool { return metrics[activeOriginSeries] == 1 }},
 	"donor": {pki.RoleCache, func(first, second localcluster.Metrics) bool {
 		return second["lodestar_transfer_sent_bytes_total"] > first["lodestar_transfer_sent_bytes_total"]
 	}},
@@ -30,10 +33,10 @@ var dynamicSelectors = map[string]struct {
 func splitSelectors(list string) []string { return strings.Fields(strings.ReplaceAll(list, ",", " ")) }
 
 func (s *Scenario) checkSelectors(list string) error {
-	selectors := slices.Concat([]string{"cache", "gateway", "origin", "log", "admission", "log-leader", "log-follower", "donor"},
+	selectors := slices.Concat([]string{"cache", "gateway", "sidecar", "origin", "log", "admission", "log-leader", "log-follower", "origin-active", "donor"},
 		s.Fleet.GetRegionNames(), s.Fleet.GetProcessNames(s.SpareNodes))
 	for _, member := range s.Fleet.ListMembers(nil) {
-		for _, alias := range listShardSelectors(member.Name, member.Role, member.Shard) {
+		for _, alias := range listAliases(member) {
 			if !slices.Contains(selectors, alias) {
 				selectors = append(selectors, alias)
 			}
@@ -45,14 +48,20 @@ func (s *Scenario) checkSelectors(list string) error {
 	return scoring.CheckMembers("process selector", splitSelectors(list), selectors)
 }
 
-// listShardSelectors returns the selectors that a process has by its shard: that of the shard, such as s1,
+// listAliases returns the further selectors of a process: that of its whole region, such as all-r0, that of its shard, such as s1,
 // and the name that it would have in a fleet of one shard. So log-0 selects that replica of every shard.
-func listShardSelectors(name string, role pki.Role, shard int) []string {
-	if role == pki.RoleGateway {
-		return nil
+// The first origin replica is origin-0, because its own name selects the role.
+func listAliases(member localcluster.Member) []string {
+	aliases := []string{"all-" + member.Region}
+	if member.Role == pki.RoleGateway || member.Role == localcluster.RoleSidecar {
+		return aliases
 	}
-	shardSelector := fmt.Sprint("s", shard)
-	return []string{shardSelector, strings.Replace(name, "-"+shardSelector, "", 1)}
+	shardSelector := fmt.Sprint("s", member.Shard)
+	name := strings.Replace(member.Name, "-"+shardSelector, "", 1)
+	if name == string(pki.RoleOrigin) {
+		name = firstOriginSelector
+	}
+	return append(aliases, shardSelector, name)
 }
 
 // selectProcesses resolves a list of selectors. A role selects its processes, and
@@ -79,7 +88,7 @@ func (r *run) selectProcesses(ctx context.Context, list string) ([]*localcluster
 	return slices.DeleteFunc(processes, func(process *localcluster.Process) bool {
 		isInGroup := slices.Contains(names, string(process.Role)) ||
 			process.Role == pki.RoleCache && slices.Contains(names, process.Region)
-		for _, alias := range listShardSelectors(process.Name, process.Role, process.GetShardIndex()) {
+		for _, alias := range listAliases(localcluster.Member{Role: process.Role, Name: process.Name, Region: process.Region, Shard: process.GetShardIndex()}) {
 			isInGroup = isInGroup || slices.Contains(names, alias)
 		}
 		return !slices.Contains(names, process.Name) && (!isInGroup || process.GetLatestPID() == 0)

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/lodestar/internal/gateway"
 	"example.com/lodestar/internal/security/pki"
 	"example.com/lodestar/internal/verify/history"
+	"example.com/lodestar/internal/verify/localcluster"
 	"example.com/lodestar/internal/verify/scoring"
 )
 
@@ -36,8 +38,11 @@ func (r *run) scoreWindow(ctx context.Context, index int, window *Window) (scori
 	for _, p := range processes {
 		observed := r.monitor.observeProcess(p)
 		observed.MemoryLimitBytes = int64(fleet.CacheMemory)
-		if p.Role == pki.RoleGateway {
+		switch p.Role {
+		case pki.RoleGateway:
 			observed.MemoryLimitBytes = int64(fleet.GatewayMemory)
+		case localcluster.RoleSidecar:
+			observed.MemoryLimitBytes = gateway.MinSidecarMemory
 		}
 		scored.Processes = append(scored.Processes, observed)
 	}
@@ -45,7 +50,9 @@ func (r *run) scoreWindow(ctx context.Context, index int, window *Window) (scori
 	if r.scenario.Size == SizeFull {
 		targets = slices.Concat(window.Targets, targets)
 	}
-	return scored.BuildResult(targets, window.Counters)
+	result, err := scored.BuildResult(targets, window.Counters)
+	result.Cores = r.monitor.measureCPUUse(filter.From, filter.To)
+	return result, err
 }
 
 func (r *run) buildFilter(ctx context.Context, window *Window) (history.Filter, error) {

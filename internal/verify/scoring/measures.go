@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/verify/history"
@@ -62,6 +63,7 @@ var measures = map[string]struct {
 	"decline":      {unitShare, bindOutcome((*Window).measureDecline)},
 	"worst_second": {unitShare, bindMetric((*Window).measureWorstSecond)},
 	"longest_gap":  {unitSeconds, bindMetric((*Window).measureLongestGap)},
+	"span":         {unitSeconds, bindMetric((*Window).measureSpan)},
 	"time_to":      {unitSeconds, parseTimeTo},
 	"whole_pages":  {unitShare, bindNothing((*Window).measureWholePages)},
 	"p999":         {unitSeconds, bindNothing((*Window).measureTailLatency)},
@@ -174,6 +176,11 @@ func (w *Window) measureLongestGap(metric history.Metric) (float64, error) {
 	return w.History.FindLongestGap(w.Filter, metric).Seconds(), err
 }
 
+func (w *Window) measureSpan(metric history.Metric) (float64, error) {
+	_, err := w.measureShare(outcome{metric})
+	return w.History.FindSpan(w.Filter, metric).Seconds(), err
+}
+
 func (w *Window) measureWholePages() (float64, error) {
 	if w.Score.Pages == 0 {
 		return 0, errors.New("no page was offered")
@@ -189,12 +196,18 @@ func (w *Window) measureTailLatency() (float64, error) {
 	return w.Score.P999.Seconds(), err
 }
 
-func (w *Window) measurePageLatency() (float64, error) {
-	if w.Score.PageP99 == history.Unbounded {
+func (w *Window) measureMedianPageLatency() (float64, error) {
+	return w.convertPageLatency(w.Score.PageP50)
+}
+
+func (w *Window) measurePageLatency() (float64, error) { return w.convertPageLatency(w.Score.PageP99) }
+
+func (w *Window) convertPageLatency(quantile time.Duration) (float64, error) {
+	if quantile == history.Unbounded {
 		return 0, errors.New("no reply")
 	}
 	_, err := w.measureWholePages()
-	return w.Score.PageP99.Seconds(), err
+	return quantile.Seconds(), err
 }
 
 func (w *Window) measureGoodput() (float64, error) {

@@ -19,7 +19,7 @@ type Process struct {
 	MemoryLimitBytes int64
 	// Samples are its own metrics, in time order.
 	Samples []Sample
-	// KernelSamples hold MemorySeries as the kernel reports it, also while the process answers no scrape.
+	// KernelSamples hold MemorySeries and CPUSeries as the kernel reports them, also while the process answers no scrape.
 	KernelSamples []Sample
 }
 

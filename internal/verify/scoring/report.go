@@ -50,6 +50,7 @@ type WindowResult struct {
 	// after their scheduled time. The delay still counts against them.
 	SentLate int64              `json:"sent_late"`
 	Figures  map[string]float64 `json:"figures"`
+	Cores    CPUUse             `json:"cores,omitempty"`
 	Counters []CounterResult    `json:"counters,omitempty"`
 	Targets  []TargetResult     `json:"targets"`
 }
@@ -142,6 +143,9 @@ func (r *Report) String() string {
 			}
 		}
 		fmt.Fprintf(&text, "  %s\n", strings.Join(figures, ", "))
+		if len(window.Cores) > 0 {
+			fmt.Fprintf(&text, "  cores: %v\n", window.Cores)
+		}
 		for _, counter := range window.Counters {
 			fmt.Fprintf(&text, "  %-60s %.0f\n", counter.Series, counter.Increase)
 		}

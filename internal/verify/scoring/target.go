@@ -122,7 +122,7 @@ const (
 var needsByMeasure = map[string]Needs{
 	"max_cpu": NeedsCPU, "median_cpu": NeedsCPU, "cpu_over_median": NeedsCPU,
 	"increase": NeedsProcesses, "max": NeedsProcesses, "memory_use": NeedsProcesses, "log_lines": NeedsProcesses,
-	"decline": NeedsHistory, "longest_gap": NeedsHistory, "fresh_replies": NeedsHistory, "miss_use": NeedsHistory,
+	"decline": NeedsHistory, "longest_gap": NeedsHistory, "span": NeedsHistory, "fresh_replies": NeedsHistory, "miss_use": NeedsHistory,
 	"origin_reads_per_key": NeedsHistory,
 }
 

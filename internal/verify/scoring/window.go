@@ -38,6 +38,7 @@ var reportedFigures = []struct {
 	{"worst_second", "worst second", unitShare, func(w *Window) (float64, error) { return w.measureWorstSecond(history.Fresh) }},
 	{"local", "local", unitShare, func(w *Window) (float64, error) { return w.measureShare(outcomes["local"]) }},
 	{"p999_seconds", "p99.9", unitSeconds, (*Window).measureTailLatency},
+	{"page_p50_seconds", "page p50", unitSeconds, (*Window).measureMedianPageLatency},
 	{"page_p99_seconds", "page p99", unitSeconds, (*Window).measurePageLatency},
 	{"acknowledged", "writes acknowledged", unitShare, func(w *Window) (float64, error) { return w.measureShare(outcomes["acknowledged"]) }},
 	{"origin_use", "origin use", unitShare, (*Window).measureOriginUse},

@@ -90,7 +90,7 @@ func (i *faultInjector) injectFailoverToLaggingNodes(f fault) string {
 
 // injectOriginCut makes a gateway relay its writes through nodes, while earlier direct ones are delayed.
 func (i *faultInjector) injectOriginCut(f fault) string {
-	i.network.impairNetwork(&impairment{senders: []*machine{f.target}, receivers: i.fleet.origins[:1]}, f.duration)
+	i.network.impairNetwork(&impairment{senders: []*machine{f.target}, receivers: i.fleet.shards[0].listOrigins()}, f.duration)
 	return f.target.String()
 }
 

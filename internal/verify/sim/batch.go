@@ -21,6 +21,8 @@ type BatchOptions struct {
 	ShardCount keyspace.ShardCount
 	// HasDatabase selects RunWithDatabase.
 	HasDatabase bool
+	// HasStandbys selects RunWithStandbys.
+	HasStandbys bool
 	// WorkerCount is the number of seeds that run at once.
 	WorkerCount int
 	// OnFailure receives each result that has a violation. Its calls do not overlap.
@@ -29,6 +31,9 @@ type BatchOptions struct {
 
 // RunSeed runs one seed of the batch.
 func (o *BatchOptions) RunSeed(seed uint64, trace io.Writer) *Result {
+	if o.HasStandbys {
+		return RunWithStandbys(seed, max(o.ShardCount, 1), o.HasDatabase, trace)
+	}
 	if o.HasDatabase {
 		return RunWithDatabase(seed, max(o.ShardCount, 1), trace)
 	}

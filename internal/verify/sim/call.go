@@ -30,6 +30,9 @@ type call struct {
 	request frontend.Request
 	// onFinish, unless it is nil, receives the finished operation.
 	onFinish func(*history.Operation)
+	// value is that of the reply, if keepsValue is set.
+	value               []byte
+	keepsValue, isUnmet bool
 }
 
 // sendCall registers c as sent to this node now.
@@ -90,6 +93,7 @@ func (c *call) setResult(result *frontend.Result) {
 		frontend.StatusUnknown: history.OutcomeUnknown, frontend.StatusInvalid: history.OutcomeInvalid,
 	}[result.Status]
 	c.Version = result.Version
+	c.setConditionResult(result)
 	if c.Outcome != history.OutcomeOK || c.Kind.IsWrite() {
 		return
 	}

@@ -38,6 +38,12 @@ func (l *clients) startLoad() {
 	if l.Gateways > 0 {
 		l.loadServers(l.fleet.gateways, l.WriteRate*l.GatewayWriteShare)
 	}
+	if l.Sidecars > 0 {
+		l.loadServers(l.fleet.sidecars, l.WriteRate*l.GatewayWriteShare)
+	}
+	if l.ConditionalWriteRate > 0 {
+		l.repeatDuringFaults(l.ConditionalWriteRate, l.readForConditionalWrite)
+	}
 	if l.RoutedClients > 0 {
 		l.repeatDuringFaults(l.ReadRate/4, l.sendRoutedPage)
 	}

@@ -52,6 +52,8 @@ type config struct {
 	TailBytes               int
 
 	Memory cache.MemoryPlan
+	// KeepsMemory makes every stop of a node, in whatever state, leave its store to the next process.
+	KeepsMemory bool
 	// Workers is each node's count. Several share every batch of records, and wait BatchDelay for a full section.
 	Workers                  int
 	BatchDelay               time.Duration
@@ -64,6 +66,8 @@ type config struct {
 
 	// The rates are per second. The cache nodes, the gateways and the routed clients each get the whole load.
 	ReadRate, WriteRate, BurstRate, PipelineRate, SweepRate, FaultRate float64
+	// ConditionalWriteRate is 0 in a drawn config.
+	ConditionalWriteRate float64
 	// GatewayWriteShare scales the gateways' WriteRate. Their own writes raise their floors, which hides other rules.
 	GatewayWriteShare float64
 	// LargeValueShare is the share of the written values that are large.
@@ -81,10 +85,16 @@ type config struct {
 	Database databaseConfig
 	// ReusesAddresses adds addressFaultKinds to the faults.
 	ReusesAddresses bool
+	// Sidecars get the same load as the gateways. No seed draws any.
+	Sidecars int
+	// Standbys is the number of each origin's further replicas, one to a region from r1.
+	Standbys int
 	// LogSpares is 1 if each log has a spare.
 	LogSpares int
 	// HasStalls adds stallFaultKinds to the faults that a seed draws.
 	HasStalls bool
+	// RequiresGateways makes every routed client use gateways, instead of half of them.
+	RequiresGateways bool
 	// HasOverloadPhase adds checkOverloadRecovery.
 	HasOverloadPhase bool
 	// FaultDuration is the length of the phase with load and faults.

@@ -40,6 +40,7 @@ func (c config) withDatabase(seed uint64) config {
 	limits.SpillBytes, limits.BacklogStepChanges = choose(r, limits.SpillBytes, 1<<10, 1<<10), choose(r, 1, 1, 4)
 	limits.BacklogWindowBytes = choose(r, 1, 1, limits.BacklogWindowBytes)
 	limits.PruneInterval, limits.MinTombstoneCount = choose(r, limits.PruneInterval, 100*millisecond, 500*millisecond), 0
+	limits.MaxValueBytes = choose(r, limits.MaxValueBytes, 0)
 	// There is no offline export of a database, and its own latency replaces that of the simulated origin.
 	c.Preload, c.HasDiscards, c.OriginLatency, c.SlowShare, c.HasOverloadPhase = -1, false, 0, 0, false
 	return c
@@ -75,7 +76,7 @@ func (f *fleet) startDatabaseOrigin(p *process, env rpc.Env, options host.Option
 		Scheduler: scheduler, ReadClock: p.Now, MaxStreamedBytes: f.Database.MaxStreamedBytes,
 		GetLatency: func() time.Duration { return drawUniform(f.random, f.Database.Latency+s.extraDatabaseLatency) },
 	})
-	store, err := rowstore.Open(options.FS, options.Directory, memory.StoreKind, rowstore.Options{InlineLimit: options.InlineLimit, Logger: options.Logger})
+	store, err := rowstore.Open(options.FS, options.Directory, memory.StoreKind, options.GetStoreOptions())
 	requireNoError(err)
 	ctx, stop := context.WithCancel(context.Background())
 	started, err := cdc.Start(ctx, scheduler.WrapEnv(env), store, cdc.Options{
@@ -92,6 +93,7 @@ func (f *fleet) startDatabaseOrigin(p *process, env rpc.Env, options host.Option
 	})
 	return started.Host, func() {
 		stop()
+		scheduler.Finish(func() {}) // As rpc.Loop.Close does, it waits for a change of the role.
 		scheduler.Finish(func() { _ = started.Close() })
 	}
 }

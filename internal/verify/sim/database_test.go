@@ -12,8 +12,8 @@ import (
 
 func TestDatabaseSeeds(t *testing.T) {
 	seedCount := testsize.ChooseCount(150, shortSeedCount)
-	if isRaceEnabled {
-		seedCount = shortSeedCount
+	if testsize.IsRaceEnabled {
+		seedCount = 2
 	}
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
@@ -21,7 +21,7 @@ func TestDatabaseSeeds(t *testing.T) {
 		t.Errorf("%s\n%v", result.Violations[0].Description, result)
 		stop()
 	}})
-	if isRaceEnabled || t.Failed() {
+	if testsize.IsRaceEnabled || t.Failed() {
 		return
 	}
 	expectedPaths := []string{

@@ -10,7 +10,6 @@ import (
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/origin/host"
-	"example.com/lodestar/internal/origin/rowstore"
 	"example.com/lodestar/internal/origin/simulated"
 	"example.com/lodestar/internal/verify/history"
 )
@@ -36,7 +35,7 @@ func (f *fleet) startOriginHost(p *process, env rpc.Env, options host.Options) (
 		requireNoError(err)
 		return started.Host, func() { _ = started.Close() }
 	}
-	database, err := simulated.Open(options.FS, options.Directory, rowstore.Options{InlineLimit: options.InlineLimit, Logger: options.Logger})
+	database, err := simulated.Open(options.FS, options.Directory, options.GetStoreOptions())
 	requireNoError(err)
 	options.ScanSource = database
 	started, err := host.Start(env, options, database.Store, &truncatingDatabase{Database: database, fleet: f, shard: p.machine.shard}, nil)

@@ -43,7 +43,7 @@ var faultKinds = []faultKind{
 	{"pause", 1, nil, (*faultInjector).injectPause},
 	{"suspend", 1, nil, (*faultInjector).injectSuspend},
 	{"event loop stall", 1, cacheRole, (*faultInjector).injectStall},
-	{"clock step", 0.5, []role{roleCache, roleLog, roleGateway, roleClient}, (*faultInjector).injectClockStep},
+	{"clock step", 0.5, []role{roleCache, roleLog, roleGateway, roleSidecar, roleClient}, (*faultInjector).injectClockStep},
 	{"wall clock step", 0.5, []role{roleLog}, (*faultInjector).injectWallClockStep},
 	{"partition", 1, nil, (*faultInjector).injectPartition},
 	{"delay", 1, nil, (*faultInjector).injectDelay},
@@ -306,7 +306,7 @@ func (i *faultInjector) injectEmptyRegion(f fault) string {
 }
 
 func (i *faultInjector) injectExportRestart(f fault) string {
-	if i.hasDatabase() {
+	if i.hasDatabase() || slices.ContainsFunc(i.fleet.shards, func(s *shard) bool { return s.findActiveOrigin() == nil }) {
 		return ""
 	}
 	nodes := filter(i.chooseGroup(f.target), func(m *machine) bool { return m.role == roleCache })
@@ -320,10 +320,14 @@ func (i *faultInjector) injectExportRestart(f fault) string {
 
 func (i *faultInjector) injectLogReplacement(f fault) string {
 	s := cmp.Or(f.target.shard, i.fleet.shards[0])
-	for _, m := range append([]*machine{s.origin}, s.replicas...) {
+	source := s.findActiveOrigin()
+	if source == nil {
+		return ""
+	}
+	for _, m := range slices.Concat(s.listOrigins(), s.replicas) {
 		i.fleet.restartMachine(m, drawUniform(i.random, f.duration/4))
 	}
-	i.fleet.createLog(s)
+	i.fleet.createLog(s, source)
 	return fmt.Sprint(s.replicas)
 }
 

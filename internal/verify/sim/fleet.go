@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -35,6 +37,7 @@ const (
 	roleAdmission role = "admission"
 	roleCache     role = "cache"
 	roleGateway   role = "gateway"
+	roleSidecar   role = "sidecar"
 	// roleClient is an application process with a router.
 	roleClient role = "client"
 )
@@ -48,7 +51,7 @@ type fleet struct {
 	machines                              []*machine
 	shards                                []*shard
 	origins, replicas, admissions, caches []*machine
-	gateways, routedClients               []*machine
+	gateways, sidecars, routedClients     []*machine
 	machinesByName, machinesByAddress     map[string]*machine
 }
 
@@ -73,6 +76,8 @@ type machine struct {
 	// isStalling is true while injectHostStalls pauses the machine's processes.
 	isStalling bool
 	disk       *vfs.MemFS
+	// keptMemory is what the last process of a cache node has left, or nil.
+	keptMemory *os.File
 	// backup is an earlier state of disk, or nil.
 	backup *vfs.MemFS
 	// extraDiskLatency is the sum of the active slow-disk faults.
@@ -113,7 +118,7 @@ type process struct {
 	injectDiskFault func(errorfs.Op) error
 	// calls holds the unfinished calls, by the time at which they were sent.
 	calls map[time.Duration]*call
-	// server is nil unless the role is roleCache or roleGateway, and client unless it is roleClient.
+	// server is nil unless the role is roleCache, roleGateway or roleSidecar, and client unless it is roleClient.
 	server *server
 	client *routedClient
 	// node is nil unless the role is roleCache.
@@ -136,13 +141,16 @@ func (f *fleet) createFleet() {
 	for rank := range f.RoutedClients {
 		f.routedClients = append(f.routedClients, f.addMachine(roleClient, nil, rank, rank%f.Regions))
 	}
+	for rank := range f.Sidecars {
+		f.sidecars = append(f.sidecars, f.addMachine(roleSidecar, nil, rank, rank%f.Regions))
+	}
 	for _, s := range f.shards {
 		if f.hasDatabase() {
 			f.createDatabase(s)
 		} else {
 			requireNoError(simulated.Create(s.origin.disk, dataDirectory, f.Dataset))
 		}
-		f.createLog(s)
+		f.createLog(s, s.origin)
 	}
 	if f.Preload >= 0 {
 		f.installExports(f.Preload, filter(f.caches, func(m *machine) bool { return !m.isSpare }))
@@ -151,18 +159,21 @@ func (f *fleet) createFleet() {
 
 func (f *fleet) addShardMachines(s *shard) {
 	s.origin = f.addMachine(roleOrigin, s, 0, 0)
+	for rank := 1; rank <= f.Standbys; rank++ {
+		s.standbys = append(s.standbys, f.addMachine(roleOrigin, s, rank, rank%f.Regions))
+	}
 	for rank := range f.Replicas + f.LogSpares {
 		s.replicas = append(s.replicas, f.addMachine(roleLog, s, rank, rank%f.Regions))
 	}
 	for rank := range f.Admissions {
-		s.admissions = append(s.admissions, f.addMachine(roleAdmission, s, rank, 0))
+		s.admissions = append(s.admissions, f.addMachine(roleAdmission, s, rank, rank%min(f.Standbys+1, f.Regions)))
 	}
 	for rank := range f.Regions * (f.NodesPerRegion + f.SpareNodes) {
 		m := f.addMachine(roleCache, s, rank, rank%f.Regions)
 		m.isSpare, m.invalidations = rank >= f.Regions*f.NodesPerRegion, map[history.Key]appliedRecord{}
 		s.caches = append(s.caches, m)
 	}
-	f.origins = append(f.origins, s.origin)
+	f.origins = append(f.origins, s.listOrigins()...)
 	f.replicas, f.admissions, f.caches = append(f.replicas, s.replicas...), append(f.admissions, s.admissions...), append(f.caches, s.caches...)
 }
 
@@ -174,7 +185,7 @@ func (f *fleet) addMachine(r role, s *shard, rank, regionIndex int) *machine {
 	m := &machine{role: r, name: address.HostPort, shard: s, rank: rank, address: address, disk: vfs.NewCrashableMem()}
 	if f.HasDrift {
 		m.clockDrift = choose(f.random, -1., 0, 1) * maxServerDrift
-		if r == roleCache || r == roleGateway {
+		if r == roleCache || r == roleGateway || r == roleSidecar {
 			m.clockDrift *= maxCacheDrift / maxServerDrift
 		}
 	}
@@ -182,15 +193,20 @@ func (f *fleet) addMachine(r role, s *shard, rank, regionIndex int) *machine {
 	return m
 }
 
-// createLog binds the stopped origin to a new log on the stopped replicas.
-func (f *fleet) createLog(s *shard) {
+// createLog binds the stopped origin on source to a new log on the stopped replicas. The other origin replicas start empty.
+func (f *fleet) createLog(s *shard, source *machine) {
 	logID := keyspace.NewLogID(f.random.Uint64(), f.hasDatabase()).WithShard(s.Shard)
 	if s.hasLog {
 		logID = logID.AsReplacement()
 	}
 	s.hasLog = true
-	start, err := rowstore.BindLog(s.origin.disk, dataDirectory, logID)
+	start, err := rowstore.BindLog(source.disk, dataDirectory, logID)
 	requireNoError(err)
+	for _, m := range s.listOrigins() {
+		if m.backup = nil; m != source {
+			m.disk = vfs.NewCrashableMem()
+		}
+	}
 	for _, m := range s.replicas[:f.Replicas] {
 		m.disk = vfs.NewCrashableMem()
 		requireNoError(changelog.Create(m.disk, dataDirectory, changelog.CreateOptions{
@@ -208,7 +224,7 @@ func (f *fleet) installExports(preload float64, nodes []*machine) {
 }
 
 func (f *fleet) installExport(s *shard, preload float64, nodes []*machine) {
-	source := cloneSyncedData(s.origin.disk)
+	source := cloneSyncedData(cmp.Or(s.findActiveOrigin(), s.origin).disk)
 	requireNoError(simulated.Export(context.Background(), source, dataDirectory,
 		host.ExportOptions{OutputDirectory: exportDirectory, PartitionCount: f.Partitions, Preload: preload, Shard: s.Shard}))
 	requireNoError(snapshot.Link(source, exportDirectory, dataDirectory))
@@ -248,6 +264,8 @@ func (f *fleet) startMachine(m *machine) {
 		f.startCacheNode(p)
 	case roleGateway:
 		f.startGateway(p)
+	case roleSidecar:
+		f.startSidecar(p)
 	case roleClient:
 		f.startRoutedClient(p)
 	}
@@ -286,4 +304,4 @@ func (f *fleet) restartMachine(m *machine, downtime time.Duration) {
 	f.world.Schedule(downtime, func() { f.startMachine(m) })
 }
 
-func (f *fleet) listServers() []*machine { return slices.Concat(f.caches, f.gateways) }
+func (f *fleet) listServers() []*machine { return slices.Concat(f.caches, f.gateways, f.sidecars) }

@@ -16,13 +16,13 @@ import (
 	"example.com/lodestar/internal/security/auth"
 )
 
-const nativeBudgetBytes = 64 << 20
+const nativeBufferBytes = 64 << 20
 
 // serve makes node the server's, and runs the production native server on it.
 func (n *server) serve(node frontend.Node, shedder *flow.Shedder) *native.Server {
 	node = observedNode{Node: node, fills: n.fills}
 	n.Node, n.reader = node, node.NewLocalReader()
-	protocol := native.NewServer(node, frontend.NewBufferLimit(nativeBudgetBytes), n.newLogger(n.process.machine))
+	protocol := native.NewServer(node, frontend.NewBufferLimit(nativeBufferBytes), n.newLogger(n.process.machine))
 	protocol.Shedder, protocol.ReadClock = shedder, n.process.Now
 	for index := range n.Regions {
 		protocol.Regions = append(protocol.Regions, fmt.Sprint("r", index))
@@ -59,7 +59,7 @@ func (s *nativeStream) HandleInput(data []byte) {
 		s.queueDelay = s.server.process.CPU.GetQueueDelay()
 	}
 	s.input = append(s.input, data...)
-	for version := native.Version2; version <= native.Version3 && s.handler == nil; version++ {
+	for version := native.Version2; version <= native.LatestVersion && s.handler == nil; version++ {
 		if rest, isUpgrade := bytes.CutPrefix(s.input, []byte(native.FormatUpgradeCommand(version))); isUpgrade {
 			s.input = rest
 			s.socket.Write([]byte(native.UpgradeReply))

@@ -63,7 +63,7 @@ type budgetRequests struct {
 }
 
 func (i *faultInjector) requestBudget(s *shard, budget int) {
-	p, requests := s.origin.process, &i.budgets[s.GetIndex()]
+	p, requests := cmp.Or(s.findActiveOrigin(), s.origin).process, &i.budgets[s.GetIndex()]
 	if p == nil {
 		return
 	}
@@ -83,7 +83,11 @@ func (i *faultInjector) requestBudget(s *shard, budget int) {
 // listWrongBudget reports a budget in force other than the last one that was
 // acknowledged, or one whose result is unknown.
 func (i *faultInjector) listWrongBudget() (problems []string) {
-	for index, m := range i.fleet.origins {
+	for index, s := range i.fleet.shards {
+		m := s.findActiveOrigin()
+		if m == nil {
+			return []string{"no origin replica is active"}
+		}
 		expected := append([]int{cmp.Or(i.budgets[index].acknowledged, i.Budget)}, i.budgets[index].unacknowledged...)
 		if budget := m.process.originServer.Audit.GetReport(0).Budget; !slices.Contains(expected, budget) {
 			problems = append(problems, fmt.Sprintf("budget in force is %d at %v, expected one of %v", budget, m, expected))

@@ -38,7 +38,7 @@ func (s *simulation) checkOverloadRecovery() {
 		s.checkOverloadAtLoad(hotKeys, phaseUtilization, nil)
 		return
 	}
-	// The second load avoids a node at its limits, which can hide a backlog. The first does not depend on the nodes' state.
+	// The second load avoids a node at its limits, which can hide a queue. The first does not depend on the nodes' state.
 	s.checkOverloadAtLoad(hotKeys[:1], singleKeyUtilization, nil)
 	s.checkOverloadAtLoad(hotKeys, phaseUtilization, func(server *pageServer, reads []*call) bool {
 		return s.isInjectingFaults() || server.reserveFills(reads)

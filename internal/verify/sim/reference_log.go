@@ -28,6 +28,8 @@ type referenceLog struct {
 	isWithheld map[keyspace.Index]bool
 	// published is the last index that any replica has received.
 	published keyspace.Index
+	// discardedBelow is the highest version of a discard record.
+	discardedBelow keyspace.Version
 	// epoch is the highest one in which records were published.
 	epoch wire.OriginEpoch
 	// commits holds each rise of the index that is known to be committed.
@@ -88,6 +90,9 @@ func (l *referenceLog) addPublish(publish *wire.Publish) {
 }
 
 func (l *referenceLog) addRecord(record *keyspace.Record) {
+	if record.Kind == keyspace.KindDiscarded {
+		l.discardedBelow = max(l.discardedBelow, record.Version)
+	}
 	if l.published = max(l.published, record.Index); record.Kind == keyspace.KindDiscarded || origin.IsNoOp(record) {
 		return
 	}

@@ -1,10 +1,7 @@
 package sim
 
 import (
-	"bufio"
-	"bytes"
 	"errors"
-	"io"
 	"net"
 	"sync"
 	"time"
@@ -18,7 +15,7 @@ import (
 )
 
 const (
-	respBudgetBytes = 2 << 20
+	respBufferBytes = 2 << 20
 	// maxPipelinedCalls keeps a connection far from waiting for memory, which it does in real time.
 	maxPipelinedCalls = 32
 )
@@ -79,7 +76,7 @@ func openRESPConnection(n *server) *respConnection {
 		node: n, reader: n.NewLocalReader(), id: n.recorder.connectionCount,
 		yielded: make(chan func()), resumed: make(chan struct{}),
 	}
-	handler := resp.NewServer(resp.Options{Node: c, BufferLimit: frontend.NewBufferLimit(respBudgetBytes)}).NewHandler(c)
+	handler := resp.NewServer(resp.Options{Node: c, BufferLimit: frontend.NewBufferLimit(respBufferBytes)}).NewHandler(c)
 	var running sync.WaitGroup
 	running.Go(func() {
 		for c.waitForTurn() {
@@ -119,16 +116,14 @@ func (c *respConnection) resumeServer() {
 	c.resumed <- struct{}{}
 	step := <-c.yielded
 	for len(c.output) > 0 {
-		source := bytes.NewReader(c.output)
-		reader := bufio.NewReaderSize(source, 256)
-		err := loadgen.ReadReply(reader, &c.calls[0].Operation)
-		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		rest, err := loadgen.ParseReply(c.output, &c.calls[0].Operation)
+		if errors.Is(err, loadgen.ErrIncompleteReply) {
 			break
 		}
 		requireNoError(err)
 		c.node.count("checked: reply order on a RESP connection")
 		c.node.receiveReply(c.calls[0])
-		c.calls, c.output = c.calls[1:], c.output[len(c.output)-source.Len()-reader.Buffered():]
+		c.calls, c.output = c.calls[1:], rest
 	}
 	if step != nil {
 		c.node.runStep(step)

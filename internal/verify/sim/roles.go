@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -12,6 +13,7 @@ import (
 	"example.com/lodestar/internal/cache"
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/changelog"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/host"
@@ -60,19 +62,24 @@ func (f *fleet) startOrigin(p *process) {
 	m := p.machine
 	server, release := f.startOriginHost(p, originEnv{Env: p, environment: f.environment}, host.Options{
 		Options: origin.Options{
-			Shard: m.shard.Shard, Address: m.address.HostPort, Logs: listAddresses(m.shard.replicas), Budget: f.getFleetBudget(f.Budget),
+			Shard: m.shard.Shard, Address: m.address.HostPort, LockID: uint64(keyspace.HashKey([]byte(m.name))),
+			Replicas: m.shard.listOriginReplicas(), ReplicaIndex: slices.Index(m.shard.standbys, m) + 1,
+			Logs: listAddresses(m.shard.replicas), Budget: f.getFleetBudget(f.Budget),
 			Latency: f.OriginLatency, SlowLatency: f.SlowLatency, SlowShare: f.SlowShare,
 			OnFatal: func(cause error) { f.exitProcess(p, cause) }, Logger: f.newLogger(m), Registerer: p.registry,
 		},
-		FS: m.disk, Directory: dataDirectory, InlineLimit: f.InlineLimit, StartedAt: f.getWallTime(m),
+		FS: m.disk, Directory: dataDirectory, InlineLimit: f.InlineLimit, GetWallTime: func() time.Time { return f.getWallTime(m) },
 	})
 	handler := &originHandler{Host: server, shard: m.shard, unconfirmedReads: map[int64]int64{}}
 	p.Listen(handler)
-	p.checkReady, p.drainer, p.originServer = server.CheckReady, server, server
+	p.checkReady, p.drainer, p.originServer = handler.checkReady, server, server
 	p.onStop = append(p.onStop, func() {
 		// Pebble cannot be killed, so it keeps the old disk until it is closed.
 		m.disk = cloneSyncedData(m.disk)
 		report := handler.getSharedAudit()
+		if f.Standbys > 0 {
+			m.convertToWorldTime(&report)
+		}
 		f.recorder.audits = append(f.recorder.audits, checker.Audit{
 			Shard: m.shard.GetIndex(), StartedUnixMillis: report.StartedUnixMS, Budget: int64(report.Budget), ReadsTotal: report.ReadsTotal,
 			RejectedTotal: report.RejectedTotal, ReadsPerMillisecond: report.ReadsPerMS, BudgetChanges: report.BudgetChanges,
@@ -86,7 +93,8 @@ func (f *fleet) startReplica(p *process) {
 	p.Do(func() {
 		replica, err := changelog.NewReplica(p, changelog.Options{
 			FS: p.openDisk(), Directory: dataDirectory, Shard: m.shard.Shard, Replicas: listAddresses(m.shard.replicas), ReplicaIndex: m.rank,
-			GetWallTime: func() time.Time { return f.getWallTime(m) }, OnFailure: func(cause error) { f.exitProcess(p, cause) },
+			DirectoryLockID: 1, // A machine runs one process at a time, and no replica moves to another.
+			GetWallTime:     func() time.Time { return f.getWallTime(m) }, OnFailure: func(cause error) { f.exitProcess(p, cause) },
 			Retention: f.Retention, RetentionBytes: f.RetentionBytes, TailBytes: f.TailBytes, HasSpare: f.LogSpares > 0,
 			InitialNodes: f.NodesPerRegion, FailureGrace: f.FailureGrace, MaxStale: f.MaxStale, Logger: f.newLogger(m), Registerer: p.registry,
 		})
@@ -99,7 +107,7 @@ func (f *fleet) startReplica(p *process) {
 func (f *fleet) startAdmission(p *process) {
 	p.Do(func() {
 		server, err := admission.NewServer(p, admission.Options{
-			Shard: p.machine.shard.Shard, Origin: p.machine.shard.origin.address, ServerIndex: p.machine.rank, ServerCount: f.Admissions,
+			Shard: p.machine.shard.Shard, Origins: listAddresses(p.machine.shard.listOrigins()), Servers: listAddresses(p.machine.shard.admissions), ServerIndex: p.machine.rank,
 			FamilyWeights: map[string]int{"price": 4, "stock": 4}, Logger: f.newLogger(p.machine), Registerer: p.registry,
 		})
 		requireNoError(err)
@@ -119,14 +127,19 @@ func (f *fleet) startCacheNode(p *process) {
 		var err error
 		n.Node, err = cache.New(observedEnv{Env: p, node: n}, cache.Options{
 			Member: m.getMember(), PartitionCount: f.Partitions, Shard: m.shard.Shard,
-			Origin: m.shard.origin.address, Logs: listAddresses(m.shard.replicas), Admissions: listAddresses(m.shard.admissions),
+			Origins: listAddresses(m.shard.listOrigins()), Logs: listAddresses(m.shard.replicas), Admissions: listAddresses(m.shard.admissions),
 			Memory: memory, WorkerCount: workerCount, MinParallelRecords: 2, MaxStaleByFamily: map[string]time.Duration{staleFamilies[0]: f.MaxStale},
 			RequestTimeout: f.RequestTimeout, TransferRate: f.TransferRate,
 			FS: p.openDisk(), DataDirectory: dataDirectory, Logger: f.newLogger(m), Registerer: p.registry,
+			SharesMemory: f.KeepsMemory, InheritedMemory: m.keptMemory,
 			OnFatal: func(cause error) { f.exitProcess(p, cause) },
 		})
 		requireNoError(err)
 	})
+	if m.keptMemory = nil; f.KeepsMemory {
+		// After an injected disk error there is no file, and the next process loads the snapshots.
+		p.onStop = append(p.onStop, func() { m.keptMemory, _ = n.DetachMemory() })
+	}
 	protocol := n.serve(n.Node, n.GetShedder())
 	var logs [][]rpc.Address
 	for _, s := range f.shards {
@@ -136,5 +149,5 @@ func (f *fleet) startCacheNode(p *process) {
 	protocol.CanAnnounce = func(net.Conn, *auth.Grant) bool { return true }
 	p.Listen(n.Node)
 	p.node, p.checkReady, p.drainer = n, n.CheckReady, n.Node
-	f.releases = append(f.releases, n.Close)
+	f.releases = append(f.releases, n.Close, func() { _ = m.keptMemory.Close() }) // It accepts a nil or closed file.
 }

@@ -24,7 +24,7 @@ type routedCall struct {
 
 // startRoutedClient gives a client every cache node as a seed. Half of the clients use gateways.
 func (f *fleet) startRoutedClient(p *process) {
-	options := router.Config{UsesGateways: drawBool(f.random, 0.5), Region: p.machine.address.Region}
+	options := router.Config{UsesGateways: drawBool(f.random, 0.5) || f.RequiresGateways, Region: p.machine.address.Region}
 	for _, m := range f.caches {
 		options.Seeds = append(options.Seeds, m.address.HostPort)
 	}

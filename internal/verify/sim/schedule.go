@@ -77,6 +77,9 @@ func (i *faultInjector) runFaultSchedule() {
 			}
 		})
 	}
+	if i.Standbys > 0 {
+		i.startFailovers()
+	}
 	if i.HasDiscards {
 		i.repeatDuringFaults(truncationRate, i.requestTruncation)
 	}
@@ -103,6 +106,9 @@ func (i *faultInjector) drawFault() {
 		group := choose(i.random, i.fleet.caches, i.fleet.caches, i.fleet.caches, i.fleet.replicas, i.fleet.replicas, i.fleet.admissions, i.fleet.origins)
 		if i.Gateways > 0 && drawBool(i.random, 0.25) {
 			group = i.fleet.gateways
+		}
+		if i.Sidecars > 0 && drawBool(i.random, 0.25) {
+			group = i.fleet.sidecars
 		}
 		i.injectFault(kind, choose(i.random, group...), choose(i.random, i.fleet.machines...))
 	}

@@ -12,11 +12,12 @@ import (
 var secondOriginSeedCount = flag.Uint64("second-origin-seeds", 24, "number of seeds of TestSecondOriginSeeds")
 
 func TestSecondOriginSeeds(t *testing.T) {
+	testsize.SkipIfShort(t)
 	skipUnderRace(t)
 	t.Parallel()
 	faultNames := [][]string{{"connection reset"}, {"cut from the log", "slow log delivery"}, {"kill", "pause"}, {"partition", "delay"}}
 	totals := Counters{}
-	for seed := uint64(1); seed <= testsize.ChooseCount(*secondOriginSeedCount, shortSeedCount); seed++ {
+	for seed := uint64(1); seed <= *secondOriginSeedCount; seed++ {
 		c := drawConfig(seed)
 		c.Admissions, c.Budget, c.WriteRate, c.FaultDuration = max(c.Admissions, 2), max(c.Budget, 50), max(c.WriteRate, 10), 9*time.Second
 		result := newSimulation(seed, c, nil).execute(func(s *simulation) {
@@ -38,6 +39,7 @@ func TestSecondOriginSeeds(t *testing.T) {
 
 // Each session with the database ends the previous one, whichever origin has opened that.
 func TestCutOffOriginLeavesTheDatabaseToItsSuccessor(t *testing.T) {
+	testsize.SkipIfShort(t)
 	skipUnderRace(t)
 	t.Parallel()
 	c := drawConfig(1).withDatabase(1)

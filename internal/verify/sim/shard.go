@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/connector/memory"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/verify/history"
 )
@@ -18,6 +19,11 @@ type shard struct {
 	keyspace.Shard
 	origin                       *machine
 	replicas, admissions, caches []*machine
+	// standbys are the origin's replicas after the first, whichever is active.
+	standbys []*machine
+	// lastEpoch is the highest that the log has reported. isOriginRepairing is set from the loss of a replica's disk until that has caught up.
+	lastEpoch         wire.OriginEpoch
+	isOriginRepairing bool
 	// formerOrigin is nil unless injectSecondOrigin has copied the origin.
 	formerOrigin *machine
 	// truncatedFamily, unless nil, is truncated by the origin's next commit.
@@ -31,7 +37,7 @@ type shard struct {
 }
 
 func (s *shard) listMachines() []*machine {
-	return slices.Concat([]*machine{s.origin}, s.replicas, s.admissions, s.caches)
+	return slices.Concat(s.listOrigins(), s.replicas, s.admissions, s.caches)
 }
 
 // withShards repeats the fleet of c for each shard, behind at least one gateway.
@@ -96,7 +102,7 @@ func (r *recoveryChecker) checkIsolation() {
 	r.fleet.restartMachine(r.fleet.gateways[0], 0)
 	r.world.Run(pollInterval)
 	var probes []*recoveryProbe
-	for _, m := range slices.Concat(r.fleet.gateways, r.fleet.routedClients) {
+	for _, m := range slices.Concat(r.fleet.gateways, r.fleet.sidecars, r.fleet.routedClients) {
 		for _, key := range r.keys.hotKeys {
 			started := []*recoveryProbe{r.startProbe(m, func() *call { return r.clients.drawWrite(key) }), r.startProbe(m, func() *call { return newStrictRead(key) })}
 			if dead.origin.isForeignTo(key) {

@@ -86,6 +86,15 @@ func RunWithDatabase(seed uint64, shardCount keyspace.ShardCount, trace io.Write
 	return newSimulation(seed, drawConfig(seed).withShards(shardCount).withDatabase(seed), trace).execute((*simulation).runFaultsAndScans)
 }
 
+// RunWithStandbys is Run or RunWithDatabase with two or three replicas of each origin, and their failovers.
+func RunWithStandbys(seed uint64, shardCount keyspace.ShardCount, hasDatabase bool, trace io.Writer) *Result {
+	c := drawConfig(seed).withShards(shardCount).withStandbys(seed)
+	if hasDatabase {
+		c = c.withDatabase(seed)
+	}
+	return newSimulation(seed, c, trace).execute((*simulation).runFaultsAndScans)
+}
+
 func (s *simulation) runFaultsAndScans() {
 	if s.HasScans {
 		for _, scan := range s.scans {
@@ -121,6 +130,7 @@ func (s *simulation) observeDelivery(from, to rpc.Address, frame []byte, message
 	s.network.recordDelivery(from, to, frame, message)
 	if owner := cmp.Or(s.fleet.machinesByAddress[from.HostPort].shard, s.fleet.machinesByAddress[to.HostPort].shard); owner != nil {
 		s.recorder.logs[owner.GetIndex()].observeMessage(s.world.GetElapsed(), message)
+		owner.observeEpoch(message)
 	}
 	if reply, isProgress := message.(*wire.ProgressReply); isProgress && len(reply.LaggingFamilies) > 0 {
 		s.count("database: progress with a lagging family")
@@ -147,6 +157,9 @@ func (s *simulation) execute(schedule func(*simulation)) (result *Result) {
 	s.fleet.startFleet()
 	schedule(s)
 	s.recovery.checkRecovery()
+	if s.Standbys > 0 && len(s.result.Violations) == 0 {
+		s.recovery.checkStores()
+	}
 	if s.HasOverloadPhase && len(s.result.Violations) == 0 {
 		s.checkOverloadRecovery()
 	}

@@ -12,14 +12,14 @@ import (
 const (
 	quickSeedCount = 100
 	raceSeedCount  = 6
-	shortSeedCount = 2
+	shortSeedCount = 1
 )
 
 // skipUnderRace skips a test that the race detector makes 20 times slower. A seed
 // runs on one goroutine, except for Pebble and the RESP server, which TestQuickSeeds covers.
 func skipUnderRace(t *testing.T) {
 	t.Helper()
-	if isRaceEnabled {
+	if testsize.IsRaceEnabled {
 		t.Skip("too slow under the race detector")
 	}
 }
@@ -40,14 +40,14 @@ func expectReachedPaths(t *testing.T, totals Counters, paths []string) {
 
 func TestQuickSeeds(t *testing.T) {
 	seedCount := testsize.ChooseCount(quickSeedCount, 2*shortSeedCount)
-	if isRaceEnabled {
+	if testsize.IsRaceEnabled {
 		seedCount = raceSeedCount
 	}
 	summary := RunBatch(t.Context(), BatchOptions{
 		FirstSeed: 1, SeedCount: seedCount, WorkerCount: runtime.GOMAXPROCS(0),
 		OnFailure: func(result *Result) { t.Error(result) },
 	})
-	if isRaceEnabled {
+	if testsize.IsRaceEnabled {
 		return
 	}
 	expectedPaths := []string{

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -33,7 +34,7 @@ func (o *scanOperator) startScan() {
 }
 
 func (o *scanOperator) renewScan() {
-	o.callProcess(o.shard.origin, func(p *process) {
+	o.callProcess(cmp.Or(o.shard.findActiveOrigin(), o.shard.origin), func(p *process) {
 		progress, err := p.originServer.GetScanner().RenewScan(o.request)
 		if err == nil { // The lease of the previous scan may not have ended.
 			o.request.ScanID = progress.ScanID
@@ -60,7 +61,7 @@ func (o *scanOperator) renewScan() {
 }
 
 func (o *scanOperator) finishScan() {
-	o.callProcess(o.shard.origin, func(p *process) { p.originServer.GetScanner().PauseScan(o.request.ScanID) })
+	o.callProcess(cmp.Or(o.shard.findActiveOrigin(), o.shard.origin), func(p *process) { p.originServer.GetScanner().PauseScan(o.request.ScanID) })
 	if o.isInjectingFaults() {
 		o.world.Schedule(renewalInterval, o.startScan)
 	}

@@ -10,13 +10,14 @@ import (
 
 // Few of the ordinary seeds scan a cold fleet, or write the keys of a chunk while it is in flight.
 func TestScanSeeds(t *testing.T) {
+	testsize.SkipIfShort(t)
 	skipUnderRace(t)
 	t.Parallel()
 	faultNames := [][]string{
 		{"kill", "empty disk"}, {"pause", "partition"}, {"delay", "slow disk"}, {"clean restart of the origin", "budget change", "clean restart"},
 	}
 	totals := Counters{}
-	for seed := uint64(1); seed <= testsize.ChooseCount(40, shortSeedCount); seed++ {
+	for seed := uint64(1); seed <= 40; seed++ {
 		c := drawConfig(seed)
 		c.HasScans, c.Preload, c.Gateways, c.RoutedClients = true, -1, 0, 0
 		c.FaultRate, c.FaultDuration, c.ReadRate, c.SweepRate = 1, 9*time.Second, 30, 0

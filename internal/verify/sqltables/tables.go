@@ -22,6 +22,7 @@ import (
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/connector/postgres"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin/dataset"
 )
 
@@ -32,6 +33,8 @@ type Tables struct {
 	// Config maps the families to the tables.
 	Config *config.Postgres
 	url    string
+	// shards each have a slot and a publication.
+	shards []*config.Fleet
 
 	queues  [connectionCount]chan *write
 	writers sync.WaitGroup
@@ -39,7 +42,7 @@ type Tables struct {
 
 // Create creates the tables in the database of serverURL. If that has a password,
 // Config names a file for it in directory, so that no process argument shows it.
-func Create(ctx context.Context, serverURL, directory string, base dataset.Dataset) (*Tables, error) {
+func Create(ctx context.Context, serverURL, directory string, base dataset.Dataset, shardCount keyspace.ShardCount) (*Tables, error) {
 	publicURL, password, err := config.SplitPassword(serverURL)
 	if err != nil {
 		return nil, err
@@ -57,6 +60,7 @@ func Create(ctx context.Context, serverURL, directory string, base dataset.Datas
 	if err := t.Execute(ctx, "CREATE SCHEMA "+t.Config.Slot); err != nil {
 		return nil, err
 	}
+	t.shards = (&config.Fleet{Origin: config.Origin{Postgres: t.Config}, Shards: make([]config.Shard, shardCount)}).ListShards()
 	if err := t.setUp(ctx, base); err != nil {
 		return nil, errors.Join(err, t.drop())
 	}
@@ -101,11 +105,16 @@ func (t *Tables) setUp(ctx context.Context, base dataset.Dataset) error {
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("create the tables: %w", err)
 	}
-	problems, err := postgres.FindProblems(ctx, t.Config)
-	if err != nil {
-		return err
+	for _, shard := range t.shards {
+		problems, err := postgres.FindProblems(ctx, shard.Origin.Postgres)
+		if err != nil {
+			return err
+		}
+		if err := postgres.ApplyStatements(ctx, shard.Origin.Postgres, "", problems.OmitAdvisory()); err != nil {
+			return err
+		}
 	}
-	return postgres.ApplyStatements(ctx, t.Config, "", problems.OmitAdvisory())
+	return nil
 }
 
 func writeBaseRows(output io.Writer, base dataset.Dataset, familyIndex int) error {
@@ -132,14 +141,19 @@ func (t *Tables) Close() error {
 	return t.drop()
 }
 
+// drop also removes the slots of further shards and origin replicas, whose names extend the random one.
 func (t *Tables) drop() error {
 	ctx, cancel := context.WithTimeout(context.Background(), dropTimeout)
 	defer cancel()
+	var publications []string
+	for _, shard := range t.shards {
+		publications = append(publications, shard.Origin.Postgres.GetSlot())
+	}
 	err := t.Execute(ctx, fmt.Sprintf(`
-		SELECT pg_terminate_backend(active_pid, 10000) FROM pg_replication_slots WHERE slot_name = '%[1]s' AND active;
-		SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '%[1]s';
-		DROP PUBLICATION IF EXISTS %[1]s;
-		DROP SCHEMA %[1]s CASCADE`, t.Config.Slot))
+		SELECT pg_terminate_backend(active_pid, 10000) FROM pg_replication_slots WHERE starts_with(slot_name, '%[1]s') AND active;
+		SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE starts_with(slot_name, '%[1]s');
+		DROP PUBLICATION IF EXISTS %[2]s;
+		DROP SCHEMA %[1]s CASCADE`, t.Config.Slot, strings.Join(publications, ", ")))
 	if err != nil {
 		return fmt.Errorf("remove the replication slot, publication and schema %s, which must now be dropped in SQL: %w", t.Config.Slot, err)
 	}

@@ -34,7 +34,7 @@ type process struct {
 	HTTPAddr   string `json:"http_addr"`
 }
 
-// TestRollingUpgrade replaces each process in turn, under a released and a current Go client.
+// TestRollingUpgrade replaces each process in turn, under a released and a current Go client. One of the fleets then gains origin replicas.
 func TestRollingUpgrade(t *testing.T) {
 	if *releasedSource == "" {
 		t.Fatal("-released-source is empty, expected a directory")
@@ -57,19 +57,30 @@ func upgradeFleet(t *testing.T, processes []process, current string, application
 		defer startApplication(t, name+" direct", executable, "-bypass-gateways", seed)()
 	}
 	time.Sleep(3 * time.Second)
-	for _, replaced := range processes {
-		t.Log(time.Now().Format(time.TimeOnly), "upgrading", replaced.Name)
-		requireNoError(t, syscall.Kill(replaced.PID, syscall.SIGTERM))
-		waitUntil(t, func() error {
-			if syscall.Kill(replaced.PID, 0) == nil {
-				return errors.New("the process is running")
-			}
-			return nil
-		})
-		startProcess(t, current, replaced.Argv[1:]...)
-		waitUntil(t, func() error { return checkReady(replaced.HTTPAddr) })
-		time.Sleep(2 * time.Second)
+	for index := range processes {
+		restartProcess(t, &processes[index], current)
 	}
+	if strings.HasSuffix(roleOrder, "origin") {
+		addOriginReplicas(t, processes, current)
+	}
+}
+
+func restartProcess(t *testing.T, replaced *process, executable string) {
+	t.Log(time.Now().Format(time.TimeOnly), "restarting", replaced.Name)
+	stopProcess(t, replaced)
+	replaced.PID = startProcess(t, executable, replaced.Argv[1:]...)
+	waitUntil(t, func() error { return checkReady(replaced.HTTPAddr) })
+	time.Sleep(2 * time.Second)
+}
+
+func stopProcess(t *testing.T, stopped *process) {
+	requireNoError(t, syscall.Kill(stopped.PID, syscall.SIGTERM))
+	waitUntil(t, func() error {
+		if syscall.Kill(stopped.PID, 0) == nil {
+			return errors.New("the process is running")
+		}
+		return nil
+	})
 }
 
 func buildProgram(t *testing.T, moduleDirectory, source string) string {
@@ -91,16 +102,19 @@ func startFleet(t *testing.T, executable string) []process {
 	return manifest.Processes
 }
 
-func startProcess(t *testing.T, executable string, arguments ...string) {
+func startProcess(t *testing.T, executable string, arguments ...string) (pid int) {
 	command, output := exec.Command(executable, arguments...), new(strings.Builder)
 	command.Stdout, command.Stderr = output, output
 	requireNoError(t, command.Start())
+	exited := make(chan error, 1)
+	go func() { exited <- command.Wait() }()
 	t.Cleanup(func() {
 		_ = command.Process.Signal(syscall.SIGTERM)
-		if err := command.Wait(); err != nil {
+		if err := <-exited; err != nil {
 			t.Errorf("%v: %v\n%s", arguments, err, output)
 		}
 	})
+	return command.Process.Pid
 }
 
 func startApplication(t *testing.T, name, executable string, arguments ...string) (stop func()) {

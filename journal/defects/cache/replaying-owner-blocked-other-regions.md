@@ -9,4 +9,8 @@
 **Failed.** It answered as a restoring owner does, so that the wait ended once a warm, proved owner lacked the key. The tester's script then passed. But a key that only a lagging owner held, unreplaced,
 also went to the origin. That breaks the released rule that a busy owner causes no origin read, and `TestBusyPeerDoesNotCauseOriginRead` failed, so the change was dropped.
 
-**Open.** To tell the two cases apart, the busy reply would have to carry the entry's position. That was not built. `TestWarmRegionDoesNotWaitForAnOwnerThatIsBehindTheLog` is the expected failure.
+**Fix.** The busy reply carries the version of the unproved entry, in fields that a released node ignores. An asking owner that holds a later invalidation counts it as a miss.
+`TestWarmRegionDoesNotWaitForAnOwnerThatIsBehindTheLog` is now an ordinary test.
+
+**Open.** An invalidation creates no entry, so an owner that never held the key cannot tell a replaced version from a current one, and neither can the replaying node.
+Ending that wait means giving up the released rule. `TestRegionWithoutTheKeyDoesNotWaitForAnOwnerThatIsBehindTheLog` is the expected failure.

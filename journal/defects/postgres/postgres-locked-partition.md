@@ -16,3 +16,6 @@ The short timeouts do not extend that second. The writer reads results whenever 
 required most writes to be refused unsent. On real processes, all 240 writes were acknowledged.
 
 **Cost.** A group of writes takes up to 10 round trips instead of one. A locked table still delays other writes by up to about 400 ms once a second. While two keys of a table are locked, a brief lock on a third refuses its write.
+
+**Later.** Once a burst was applied in groups of 256 writes, the second could end during each group on a slow server, and 898 of 900 writes waited for the lock. A table that has used
+its short timeouts is now refused for a full second after the last. `TestTableIsRefusedForAFullDelayAfterItsShortLockTimeouts` failed before that.

@@ -14,5 +14,10 @@
 
 **Remaining.** Single queries are limited to 100 a second. The lookup of a key of several columns selects its partition only when it runs, so it needs every partition's lock. `TestLockedPartitionRefusesNoMissOfAnotherWithAMultiColumnKey` shows that as an expected failure. Constants in the query select the partition during planning, and passed the lock in SQL. But PostgreSQL 14 then chose a secondary index, and read 5,000 rows for one key, so that was not built. [Bounded reads](../../decisions/bounded-reads.md) later fixed both.
 
-**Open.** A later model tester found that the locked partition's misses use those queries too: beside 1,000 a second, 72 of 100 misses of another partition were refused. There was no time for an attempt.
-`TestManyMissesOfALockedPartitionRefuseNoMissOfAnother` is an expected failure.
+**Second fix.** A later model tester found that the locked partition's misses used those queries too: beside 1,000 a second, 72 of 100 misses of another partition were refused.
+The origin did not know a key's partition. It now reads the locked tables from `pg_locks`, and the other partitions' constraints from `pg_get_partition_constraintdef`, which would wait for a locked one.
+The server tests a batch's keys against those, without reading a row, and the keys that pass share one lookup. The single queries and their rate limit are gone.
+Bisecting a batch was rejected without a trial, because hash partitions spread the locked keys over every half. So was querying partitions directly, which needs grants on each.
+
+A key of several columns, or a list, prunes only with constants, so that lookup has a branch for each key: 10.8 ms instead of 2.4 ms for 64 keys on 8 partitions (`BenchmarkReads`, one run on a loaded machine).
+`TestManyMissesOfALockedPartitionRefuseNoMissOfAnother` was an expected failure, and now covers seven shapes. A key that no partition accepts is refused during the lock, because no constraint tells it from a locked one.

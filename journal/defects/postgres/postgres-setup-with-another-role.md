@@ -1,6 +1,6 @@
 # The set-up granted to the login instead of its role
 
-**Found by** a model helper, and reproduced by a model developer.
+**Found by** a model tester, and reproduced by a model developer.
 
 **Symptom.** Under `ALTER ROLE login SET role = other`, `postgres-setup --apply` repeated its grants and failed.
 

@@ -1,6 +1,6 @@
 # A listed standby's smart shutdown did not end
 
-**Found by** a model helper, as a lead, and reproduced by a model developer.
+**Found by** a model tester, as a lead, and reproduced by a model developer.
 
 **Symptom.** `pg_ctl stop -m smart` on a listed standby failed after its timeout. Under the previous release it took 0.1 s.
 

@@ -15,9 +15,10 @@
 | A host of `url` cascades from a standby outside `url`, and both have the default name. | The host streams through the name's one sender. | With a default name, its `sender_host` and `sender_port` must be an address of the primary. Chosen names are exempt, so that one remedies a refusal on a replication network. |
 | The role lacks `pg_read_all_stats`, and a standby outside `url` is promoted. | A hidden sender matters only while it runs. | A hidden sender's name joins the set. |
 
-- **Test.** `standby_identity_test.go` and `standby_ambiguity_test.go`.
+- **Test.** `standby_identity_test.go`.
 - **Cost.** A host of `url` that restarts under another name needs a withdrawal. So does a standby outside `url` that has a default name and changes its address.
 - **Not solved.** The primary keeps no trace of a standby without a slot that came and went. Two standbys with one name and one client address look alike.
   A new primary does not know its former name, so a member outside `url` can still be taken for one that was promoted again.
   A cascading host of `url` cannot be told from a direct standby of its chosen name outside `url`, because a WAL receiver shows nothing that identifies its sender.
   Asking each host of `url` for its own position at every marker would decide that case, and put the origin's link to each standby back on the path of every request.
+  That was [done later](../../decisions/postgres-standby-identity.md), and replaced the rules in the table. `standby_identity_test.go` has their cases.

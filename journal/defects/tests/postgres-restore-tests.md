@@ -9,7 +9,7 @@
 | Only about 1 seed in 125 draws such a restore, and none of CI's. | `TestRestoreToAnEarlierTimelineUnderARunningOrigin` | The same |
 | The model confirmed after any restart and lost slot within a step, in any order and on any shard. | `historyEvidence` applies the manual's table to each shard, with the primary's timeline and replay time. A `STRICT` reply cancels all earlier events. | A promotion is no evidence: `restart-origin/1(restart-database/1 fail-over/2)` fails, and passed before. |
 | The standby export's test stopped the origin before the restore. | `TestExportFromAStandbyAfterARestoreUnderARunningOrigin` has the former steps and a confirmation. The export was then refused, and must now have the primary's rows. | Digests are not compared. |
-| Cases that need no confirmation were deleted, such as a repeated `create-log` and two invalidated slots. A moved directory and an archive recovery had no test. | `TestDocumentedEvidenceNeedsNoConfirmation` runs the table's cases on real servers. | A followed run is not accepted, `create-log` ignores the accepted history, a promotion is no evidence, or a repeated transaction is none. |
+| Cases that need no confirmation were deleted, such as a repeated `create-log` and two invalidated slots. A moved directory and an archive recovery had no test. | `TestDocumentedContinuationNeedsNoConfirmation` runs the table's cases on real servers. | A followed run is not accepted, `create-log` ignores the accepted history, a promotion is no evidence, or a repeated transaction is none. |
 | The test of [writes that return no state](../protocols/reads-between-pipelined-writes.md) had never failed. | It has the mutant `keyWithoutAStateIsNotOvertaken`. One rule had no test, and now has `TestReadIsNotOvertakenAfterItsKeyHadNoMemoryForAState`. | No key or every key is remembered, or any one of the three causes is ignored. |
 
 - **Not restored.** Two deleted cases accepted a snapshot or base backup on the same timeline. Such a server cannot be told from a former primary, so `TestRestoredBackupIsAGap` and `TestServerWithoutASlotNeedsAConfirmation` require its refusal.

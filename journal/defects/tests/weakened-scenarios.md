@@ -15,7 +15,7 @@
 | A wiped region on simulated cores | Scaled transfer rates | Also unscaled, as an expected failure: on 1 or 2 of 8 seeds, a donor's region was as little as 71% fresh for a second |
 | Recovery at the small size | Per region; 80% in every chaos run; one local read in `slow-origin` | Also per node; 99.9% unless the seed's misses cannot all be served; 60% |
 | `origin_use` | A share of the budget that the origin reported at the window's start | A share of what the steps requested, over the window; the step also checks the audit |
-| `TestSlowServerGetsNoBacklogOfDials` | Had lost its check of a dial's age | No dial starts before its request |
+| `TestSlowServerGetsNoQueueOfDials` | Had lost its check of a dial's age | No dial starts before its request |
 | A scan at a set rate | Had lost its case beside saturating misses | `TestScanAtAnExplicitRateSharesASaturatedBudget` |
 | A gateway's memory | No test | `TestMemoryPlanLeavesRoomForTheRuntime`, which fails without the fixed share, and `TestSmallestGatewayStaysWithinItsMemory` |
 

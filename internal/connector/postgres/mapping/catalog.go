@@ -102,6 +102,7 @@ const (
 
 const descriptionQuery = `
 SELECT to_json(description) FROM (SELECT root.id::int8 AS id, is_being_altered AS isBeingAltered, ` + hasStatementActions + ` AS hasStatementActions,
+	current_setting('server_version_num')::int >= 180000 AS canPublishGenerated,
 	(SELECT json_agg(m ORDER BY m.id) FROM (` + membersQuery + `) m) AS members,
 	(SELECT json_agg(c ORDER BY c.number) FROM (` + columnsQuery + `) c) AS columns,
 	(SELECT json_object_agg(t.id, t) FROM (` + typesQuery + `) t) AS types,
@@ -112,15 +113,20 @@ SELECT to_json(description) FROM (SELECT root.id::int8 AS id, is_being_altered A
 const membersQuery = `
 SELECT c.oid::int8 AS id, (SELECT quote_ident(nspname) FROM pg_namespace WHERE oid = relnamespace) AS schema, quote_ident(relname) AS name,
 	relkind AS kind, relpersistence AS persistence, relispartition AS isPartition, relrowsecurity AS hasRowSecurity, relreplident = 'f' AS hasFullIdentity,
-	(to_jsonb(c) - ` + harmlessTableFields + `)::text AS definition, c.xmin::text AS version,
+	(to_jsonb(c) - ` + harmlessTableFields + `)::text AS definition, c.xmin::text AS version, relnatts AS columnCount,
 	(SELECT xmin::text FROM pg_namespace WHERE oid = relnamespace) AS schemaVersion,
 	ARRAY(SELECT xmin FROM pg_inherits WHERE inhrelid = c.oid)::text AS link,
 	(SELECT xmin::text::int8 FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1) AS creatorID,
 	relfilenode IN (0, c.oid) AND EXISTS (SELECT FROM pg_attribute created, pg_attribute inherited
 		WHERE created.attrelid = c.oid AND created.attnum = -1 AND inherited.attrelid = c.oid AND inherited.attinhcount > 0
 		AND inherited.xmin = created.xmin AND inherited.cmin = created.cmin AND inherited.xmax = 0 AND created.xmax = 0) AS isCreatedEmpty,
-	(SELECT json_agg(i ORDER BY i.id) FROM (` + indexesQuery + `) i) AS indexes
+	(SELECT json_agg(i ORDER BY i.id) FROM (` + indexesQuery + ` AND indpred IS NULL AND indisunique AND indimmediate) i) AS indexes,
+	(SELECT json_agg(i ORDER BY i.id) FROM (` + indexesQuery + ` AND indpred IS NULL AND NOT (indisunique AND indimmediate) AND ` + isBTree + `) i) AS otherIndexes,
+	(SELECT json_agg(i ORDER BY i.id) FROM (` + indexesQuery + ` AND indpred IS NOT NULL AND indisunique AND indimmediate) i) AS partialIndexes,
+	(SELECT json_agg(i ORDER BY i.id) FROM (` + indexesQuery + ` AND indpred IS NOT NULL AND NOT (indisunique AND indimmediate) AND ` + isBTree + `) i) AS otherPartialIndexes
 FROM pg_class c WHERE c.oid = ANY (members.ids)`
+
+const isBTree = `(SELECT relam FROM pg_class WHERE oid = indexrelid) = (SELECT oid FROM pg_am WHERE amname = 'btree')`
 
 // indexSignature is equal for two indexes on the same columns if they have the same order.
 const indexSignature = `ROW(indclass, indcollation, indoption)::text`
@@ -132,8 +138,9 @@ SELECT coalesce((SELECT oid FROM pg_constraint WHERE conrelid = indrelid AND con
 	indoption::int2[] AS options, ROW(indcollation, ARRAY(SELECT (SELECT opcfamily FROM pg_opclass WHERE oid = class_id) FROM unnest(indclass::oid[]) AS class_id))::text AS comparison,
 	c.relreplident = 'd' AND indisprimary OR c.relreplident = 'i' AND indisreplident AS isIdentity,
 	ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1]) ORDER BY array_position(indkey, attnum)) AS columns,
-	CASE WHEN c.oid = root.id THEN (SELECT json_object_agg(o.name, o) FROM (` + orderingsQuery + `) o) END AS orderings
-FROM pg_index WHERE indrelid = c.oid AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL AND indexprs IS NULL`
+	CASE WHEN c.oid = root.id THEN (SELECT json_object_agg(o.name, o) FROM (` + orderingsQuery + `) o) END AS orderings,
+	CASE WHEN indpred IS NOT NULL THEN (SELECT to_json(p) FROM (` + predicateQuery + `) p) END AS predicate
+FROM pg_index WHERE indrelid = c.oid AND indisvalid AND indexprs IS NULL`
 
 // The bits of indoption are DESC and NULLS FIRST. The keys of operators are the strategy numbers of B-trees.
 // A statement needs USAGE on the schema of each name, so it leaves the column's own collation implicit.

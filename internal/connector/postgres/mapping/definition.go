@@ -11,7 +11,7 @@ import (
 
 // Definition summarizes what, besides decoded changes, the values of a family's keys depend on.
 type Definition struct {
-	// content covers the mapping, its columns and their types, and the key's index.
+	// content covers the mapping with its filter, their columns and their types, and the key's index.
 	content uint64
 	// formerContents maps what content was, before its latest enum labels were added, to the ID of the first of those. It is not stored.
 	formerContents map[uint64]uint32
@@ -20,6 +20,8 @@ type Definition struct {
 	// rowVersions identifies the catalog rows of the table and its columns. Attaching the table to a parent, whose
 	// row filter may then omit its changes, replaces them all. One that remains shows that this has not happened.
 	rowVersions []uint64
+	// rewriteHash is 0, or the last of rowVersions. It is not stored.
+	rewriteHash uint64
 	members     []memberDefinition
 	Layout      Layout
 }
@@ -52,14 +54,22 @@ func (f *Family) setDefinition() {
 		}
 	}
 	content := []any{f.template.Literals, f.objectIndexes, settings.HasJSONArrays(), settings.HasRFC3339Times(), f.findKeyIndex().ID}
+	if f.IsList() {
+		// No list depends on its index.
+		content = []any{f.template.Literals, f.children.template.Literals, f.children.fieldIndexes}
+	}
 	var versions []uint32
 	lastIndex := 0
-	for index := range f.Fields {
-		field := &f.Fields[index]
+	for index := range f.AllFields {
+		field := &f.AllFields[index]
 		field.TupleIndex = slices.Index(published, field.Number)
 		lastIndex = max(lastIndex, field.TupleIndex)
 		content = append(content, field.Definition)
 		versions = append(versions, field.Version)
+	}
+	f.Fields = slices.Clip(f.AllFields[:len(f.Fields)])
+	if f.filter != nil {
+		content = append(content, len(f.Fields), f.filter.String())
 	}
 	contentHash, formerContents := hashWithTypes(content, f.ListTypes())
 	f.Definition = Definition{
@@ -70,6 +80,7 @@ func (f *Family) setDefinition() {
 	for _, column := range table.Columns {
 		f.Definition.rowVersions = append(f.Definition.rowVersions, hashFacts(column.Number, column.Version))
 	}
+	f.addRewriteHash()
 	for _, member := range table.Members {
 		f.Definition.members = append(f.Definition.members, memberDefinition{member.ID, hashFacts(member.Definition), hashFacts(member.Link), member.IsCreatedEmpty})
 	}
@@ -128,7 +139,7 @@ func (d *Definition) IsPublishedLike(earlier *Definition) bool {
 func (f *Family) AcceptsIndexes(tupleIndexes []int, earlier Layout) bool {
 	current := f.Definition.Layout
 	return current.names == earlier.names ||
-		current.indexes == earlier.indexes && slices.EqualFunc(f.Fields, tupleIndexes, func(field Field, index int) bool { return field.TupleIndex == index })
+		current.indexes == earlier.indexes && slices.EqualFunc(f.AllFields, tupleIndexes, func(field Field, index int) bool { return field.TupleIndex == index })
 }
 
 // HasKeptSchemaName reports whether the table's schema has had its name at all times since earlier. Unlike the rename

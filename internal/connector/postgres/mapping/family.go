@@ -14,19 +14,28 @@ type Family struct {
 	// TableName is qualified and quoted.
 	TableName string
 	// Fields holds the key's columns, and then the value's other columns.
-	Fields     []Field
+	Fields []Field
+	// AllFields holds Fields, and then the columns that only the filter has.
+	AllFields  []Field
 	Definition Definition
 
 	template *keytemplate.Template
+	// children is nil unless the family is a list.
+	children *childKeys
 	// objectIndexes holds the index in Fields of each field of a JSON value. It is nil for a value column.
-	objectIndexes []int
-	coversRow     bool
+	objectIndexes   []int
+	coversRow       bool
+	identityColumns []string
+	// filter is nil without a where setting. partialIndex is nil unless it is the key's index.
+	filter        *condition
+	filterIndexes []int
+	partialIndex  *Index
 }
 
 // Field is a mapped column.
 type Field struct {
 	*Column
-	// TupleIndex is the column's index in a decoded row.
+	// TupleIndex is the column's index in a decoded row, or -1 for a generated column that is not published.
 	TupleIndex int
 	// baseType and modifier are those of the column's type without domains.
 	baseType *Type
@@ -52,9 +61,9 @@ func NewFamily(settings *config.PostgresTable, table *Table, setup Setup) (*Fami
 	if len(problems) > 0 {
 		return nil, problems
 	}
-	f := &Family{Settings: settings, Table: table, TableName: table.FindMember(table.ID).GetQualifiedName(), template: template}
+	f := &Family{Settings: settings, Table: table, TableName: table.FindMember(table.ID).GetQualifiedName(), template: template, identityColumns: ListIdentityColumns(settings)}
 	// Each step assumes the earlier ones.
-	for _, step := range []func(*Problems){f.checkTable, f.addFields, f.checkFields, func(p *Problems) { f.checkReplication(p, &setup) }} {
+	for _, step := range []func(*Problems){f.checkTable, f.addFields, f.addFilter, f.checkFields, func(p *Problems) { f.checkReplication(p, &setup) }} {
 		step(&problems)
 		if len(problems) > 0 {
 			return nil, problems
@@ -64,19 +73,26 @@ func NewFamily(settings *config.PostgresTable, table *Table, setup Setup) (*Fami
 	return f, nil
 }
 
+// addField appends the column with name to fields, unless that has it, and returns its index.
+func (f *Family) addField(fields *[]Field, name string, problems *Problems) int {
+	if index := slices.Index(ListNames(*fields), name); index >= 0 {
+		return index
+	}
+	switch column := f.Table.findColumn(name); {
+	case column == nil:
+		problems.Require(false, "", "%s has no column %q, expected one of %s", f.TableName, name, QuoteIdentifiers(f.Table.listNames(func(*Column) bool { return true })))
+	case column.Generation == generationVirtual:
+		problems.Require(false, "", "column %q of %s is a virtual generated column, which no change has, expected a STORED one", name, f.TableName)
+	default:
+		*fields = append(*fields, newField(f.Table, column))
+		return len(*fields) - 1
+	}
+	return 0
+}
+
 func (f *Family) addFields(problems *Problems) {
 	storedNames := f.Table.listStoredNames()
-	addField := func(name string) int {
-		if index := slices.IndexFunc(f.Fields, func(field Field) bool { return field.Name == name }); index >= 0 {
-			return index
-		}
-		if !slices.Contains(storedNames, name) {
-			problems.Require(false, "", "%s has no column %q that is not generated, expected one of %s", f.TableName, name, QuoteIdentifiers(storedNames))
-			return 0
-		}
-		f.Fields = append(f.Fields, newField(f.Table, f.Table.findColumn(name)))
-		return len(f.Fields) - 1
-	}
+	addField := func(name string) int { return f.addField(&f.Fields, name, problems) }
 	for _, name := range f.template.Columns {
 		addField(name)
 	}
@@ -90,10 +106,12 @@ func (f *Family) addFields(problems *Problems) {
 			f.objectIndexes = append(f.objectIndexes, index)
 		}
 	}
-	if !f.isJSON() {
+	if f.Settings.IsList() {
+		f.addChildFields(problems, addField)
+	} else if !f.isJSON() {
 		addField(f.Settings.ValueColumn)
 	}
-	f.coversRow = len(f.Fields) == len(storedNames)
+	f.coversRow = containsAll(ListNames(f.Fields), storedNames)
 }
 
 func (f *Family) isJSON() bool { return f.objectIndexes != nil }
@@ -109,7 +127,7 @@ func (f *Family) GetValueFields() []Field { return f.Fields[len(f.template.Colum
 
 // ListTypes returns the types of the fields, and those that they are built from.
 func (f *Family) ListTypes() (types []*Type) {
-	for _, field := range f.Fields {
+	for _, field := range f.AllFields {
 		types = f.Table.appendTypes(types, field.TypeID)
 	}
 	return types

@@ -160,14 +160,13 @@ func (f *Field) isPrintedTime(text string) bool {
 func (f *Family) BuildKey(texts [][]byte) []byte {
 	fields := make([][]byte, 0, 4)
 	for index, field := range f.GetKeyFields() {
-		text := texts[index]
-		if field.baseType.ID == typeCharacter {
-			text = text[:len(bytes.TrimRight(text, " "))] // TrimRight alone would turn a blank value into NULL.
-		}
-		fields = append(fields, text)
+		fields = append(fields, field.trimPadding(texts[index]))
 	}
 	return f.template.BuildKey(fields)
 }
+
+// IsPadded reports whether the column's text can end in spaces that are no part of a key.
+func (f *Field) IsPadded() bool { return f.baseType.ID == typeCharacter }
 
 // HasTimeKey reports whether a key column is a date or timestamp.
 func (f *Family) HasTimeKey() bool {

@@ -44,10 +44,10 @@ func hashWithTypes(facts []any, types []*Type) (content uint64, formerContents m
 	return content, formerContents
 }
 
-// VisitLabels visits the enum labels in texts, which is empty or parallel to Fields.
+// VisitLabels visits the enum labels in texts, which is empty or parallel to Fields or AllFields.
 func (f *Family) VisitLabels(texts [][]byte, visit func(LabelUse)) {
 	for index, text := range texts {
-		if field := &f.Fields[index]; field.hasEnum && text != nil {
+		if field := &f.AllFields[index]; field.hasEnum && text != nil && !IsPlaceholder(text) {
 			f.visitLabelsOfValue(field.baseType, string(text), visit)
 		}
 	}

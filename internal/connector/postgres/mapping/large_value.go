@@ -40,6 +40,11 @@ func (f *Family) buildLargeValueCheck() string {
 // buildResult returns a query whose rows GetTexts takes. It leaves a large value in the
 // server, because to read and send that could outlast the timeout of the other rows' query.
 func (f *Family) buildResult(rowsQuery string) string {
+	return f.buildDescribed(f.buildResultColumns()+", described.*", rowsQuery)
+}
+
+// buildResultColumns returns the columns that GetTexts takes, from the FROM item "found".
+func (f *Family) buildResultColumns() string {
 	columns := joinFormatted(f.Fields, ", ", func(index int, field Field) string {
 		column := "found." + QuoteIdentifier(field.Name)
 		if check := field.buildSizeCheck(); check != "" && index >= len(f.template.Columns) {
@@ -47,14 +52,20 @@ func (f *Family) buildResult(rowsQuery string) string {
 		}
 		return column
 	})
-	return f.buildDescribed(columns+", "+f.buildLargeValueCheck()+", described.*", rowsQuery)
+	if f.filter != nil {
+		columns += ", " + f.buildMatchColumn()
+	}
+	return columns + ", " + f.buildLargeValueCheck()
 }
 
-// GetTexts returns the texts of the Fields in a row of BuildLookup or BuildPage. It modifies columns.
+// GetTexts returns the texts of the Fields in a row of BuildLookup or BuildPage, and with a filter one more, for IsExcluded. It modifies columns.
 func (f *Family) GetTexts(columns [][]byte) [][]byte {
 	texts := columns[:len(f.Fields)]
+	if f.filter != nil {
+		texts = columns[:len(texts)+1]
+	}
 	if string(columns[len(texts)]) == "t" {
-		texts[len(texts)-1] = []byte(SkippedText)
+		texts[len(f.Fields)-1] = []byte(SkippedText)
 	}
 	return texts
 }

@@ -1,9 +1,12 @@
 package mapping
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+
+	"example.com/lodestar/internal/keyspace/keytemplate"
 )
 
 const publicationOptions = "publish = 'insert, update, delete, truncate', publish_via_partition_root = true"
@@ -18,8 +21,14 @@ type Problem struct {
 	Description string
 	// Statement, unless empty, solves the problem.
 	Statement string
+	// Cost, unless empty, is what the operator should know before Statement runs.
+	Cost string
 	// IsAdvisory is set if the origin serves reads in spite of the problem.
 	IsAdvisory bool
+	// IsConcurrent is set if Statement cannot run in a transaction. It blocks no write, and may take long.
+	IsConcurrent bool
+	// IsManual is set if only the operator may run Statement, because it affects other subscribers or later migrations.
+	IsManual bool
 }
 
 // Problems is in an order in which the statements can run.
@@ -46,6 +55,11 @@ func (p Problems) HasStatements() bool {
 	return !slices.ContainsFunc(p, func(problem Problem) bool { return problem.Statement == "" })
 }
 
+// HasManual reports whether a problem has IsManual set.
+func (p Problems) HasManual() bool {
+	return slices.ContainsFunc(p, func(problem Problem) bool { return problem.IsManual })
+}
+
 // OmitAdvisory returns the problems that are not advisory.
 func (p Problems) OmitAdvisory() Problems {
 	return slices.DeleteFunc(slices.Clone(p), func(problem Problem) bool { return problem.IsAdvisory })
@@ -57,7 +71,7 @@ func (p Problems) BuildError() error {
 		return nil
 	}
 	repair := "; see lodestar postgres-setup"
-	if p.HasStatements() {
+	if p.HasStatements() && !p.HasManual() {
 		repair += ", which repairs this with --apply"
 	}
 	return errors.New(joinFormatted(p, "; ", func(_ int, problem Problem) string { return problem.Description }) + repair)
@@ -66,10 +80,11 @@ func (p Problems) BuildError() error {
 // Setup holds what the statements of a table's problems depend on, beyond the table.
 type Setup struct {
 	Publication string
-	// KeyColumns lists the key columns of all families of the table.
-	KeyColumns []string
-	// OtherPublication, unless empty, also publishes the table.
-	OtherPublication string
+	// IdentityColumns holds the results of ListIdentityColumns for all families of the table.
+	IdentityColumns   []string
+	OtherPublications []OtherPublication
+	// InvalidIndexes names the table's indexes with IdentityIndexPrefix whose builds have failed.
+	InvalidIndexes []string
 	// SkipsCreatedPartitions leaves the replica identity of a partition with IsCreatedEmpty to the
 	// check of its decoded changes. A new partition does not inherit REPLICA IDENTITY USING INDEX.
 	SkipsCreatedPartitions bool
@@ -77,6 +92,10 @@ type Setup struct {
 
 func (f *Family) checkTable(problems *Problems) {
 	root := f.Table.FindMember(f.Table.ID)
+	if root.Kind == kindView || root.Kind == kindMaterializedView {
+		problems.Require(false, "", "%s is a view, and views are unsupported because PostgreSQL decodes no change of one: map its tables, with where for a filter, or a table that triggers maintain", f.TableName)
+		return
+	}
 	problems.Require(!root.IsPartition, "", "%s is a partition, expected its partitioned table", f.TableName)
 	problems.Require(!root.HasRowSecurity, "", "%s has row security, which decoding would bypass, expected none", f.TableName)
 	problems.Require(root.Kind == kindPartitioned || len(f.Table.Members) == 1, "", "%s has inheritance children, whose keys need not be unique, expected none", f.TableName)
@@ -86,16 +105,26 @@ func (f *Family) checkTable(problems *Problems) {
 	}
 }
 
-func (f *Family) checkFields(problems *Problems) {
-	keyFields := f.GetKeyFields()
+func (f *Family) checkKeyFields(problems *Problems, keyFields []Field, template *keytemplate.Template) {
 	for index, field := range keyFields {
 		problems.Require(field.isKeyType(), "", "key column %q of %s has type %s, expected %s", field.Name, f.TableName, field.TypeName, keyTypeNames)
 		problems.Require(field.IsDeterministic, "", "key column %q of %s has a nondeterministic collation, so a row would have several keys", field.Name, f.TableName)
-		separator := f.template.Literals[index+1]
+		separator := template.Literals[index+1]
 		problems.Require(index == len(keyFields)-1 || !field.usuallyContains(separator), "",
 			"values of key column %q of %s contain %q, expected another separator after it in keys", field.Name, f.TableName, separator)
 	}
-	problems.Require(f.findKeyIndex() != nil, "", "%s has no unique index on exactly (%s) that is neither partial nor deferrable", f.TableName, QuoteIdentifiers(f.template.Columns))
+}
+
+func (f *Family) checkFields(problems *Problems) {
+	if f.checkKeyFields(problems, f.GetKeyFields(), f.template); f.IsList() {
+		f.checkChildFields(problems)
+	}
+	if !f.IsList() && f.findKeyIndex() == nil {
+		f.partialIndex = f.findPartialIndex()
+	}
+	problems.Require(f.IsList() || f.findKeyIndex() != nil, "", "%s has no unique index on exactly (%s) that is not deferrable, and that has all rows of the family%s",
+		f.TableName, QuoteIdentifiers(f.template.Columns), f.explainPartialIndexes())
+	f.checkGeneratedFields(problems)
 	f.checkPartitionIndexes(problems)
 	for _, used := range f.ListTypes() {
 		problems.Require(used.IsImmutable || slices.Contains(settingDependentOutputs, used.Output), "",
@@ -118,24 +147,26 @@ func (f *Family) checkPartitionIndexes(problems *Problems) {
 func (m *Member) findIndexInOrderOf(other *Index) *Index {
 	const reversalMask = 3
 	isReversal := func(first, second int) bool { return first^second == reversalMask }
-	for position := range m.Indexes {
-		index := &m.Indexes[position]
+	for _, index := range m.listIndexesLike(other) {
 		if slices.Equal(index.Columns, other.Columns) && index.Comparison == other.Comparison &&
 			(slices.Equal(index.Options, other.Options) || slices.EqualFunc(index.Options, other.Options, isReversal)) {
-			return index
+			return &index
 		}
 	}
 	return nil
 }
 
 func (f *Family) findKeyIndex() *Index {
-	return f.Table.FindMember(f.Table.ID).findKeyIndex(f.template.Columns)
+	if f.IsList() {
+		return f.children.index
+	}
+	return cmp.Or(f.partialIndex, f.Table.FindMember(f.Table.ID).findKeyIndex(f.template.Columns))
 }
 
 // findKeyIndex returns the oldest index that makes keyColumns unique, or nil.
 func (m *Member) findKeyIndex(keyColumns []string) *Index {
 	for _, index := range m.Indexes {
-		if len(index.Columns) == len(keyColumns) && containsAll(index.Columns, keyColumns) {
+		if index.hasColumns(keyColumns) {
 			return &index
 		}
 	}
@@ -145,9 +176,15 @@ func (m *Member) findKeyIndex(keyColumns []string) *Index {
 // ListSchemas returns the quoted schemas that the statements of a family with keyColumns name.
 func (m *Member) ListSchemas(keyColumns []string) []string {
 	schemas := []string{m.Schema}
+	indexes := m.PartialIndexes
 	if index := m.findKeyIndex(keyColumns); index != nil {
+		indexes = []Index{*index}
+	}
+	for _, index := range indexes {
 		for _, name := range index.Columns {
-			schemas = append(schemas, index.Orderings[name].Schemas...)
+			if index.hasColumns(keyColumns) {
+				schemas = append(schemas, index.Orderings[name].Schemas...)
+			}
 		}
 	}
 	return schemas
@@ -155,6 +192,7 @@ func (m *Member) ListSchemas(keyColumns []string) []string {
 
 // checkReplication lists the identities before the table's publication: a published table without one rejects updates.
 func (f *Family) checkReplication(problems *Problems, setup *Setup) {
+	f.checkListIndex(problems)
 	name, publication := QuoteIdentifier(setup.Publication), f.Table.Publication
 	problems.Require(publication != nil, "CREATE PUBLICATION "+name+" WITH ("+publicationOptions+")", "publication %s does not exist", setup.Publication)
 	if publication == nil {
@@ -162,6 +200,9 @@ func (f *Family) checkReplication(problems *Problems, setup *Setup) {
 	}
 	problems.Require(publication.IsComplete, "ALTER PUBLICATION "+name+" SET ("+publicationOptions+")",
 		"publication %s omits some changes, or does not publish via the partition root", setup.Publication)
+	if !containsAll(f.Table.listStoredNames(), f.identityColumns) {
+		f.Table.requireGeneratedColumns(problems, setup)
+	}
 	for _, member := range f.Table.Members {
 		if member.Kind == kindOrdinary && (!member.IsCreatedEmpty || !setup.SkipsCreatedPartitions) {
 			f.checkIdentity(problems, &member, setup, publication.HasTable)
@@ -169,43 +210,4 @@ func (f *Family) checkReplication(problems *Problems, setup *Setup) {
 	}
 	problems.Require(publication.HasTable, "ALTER PUBLICATION "+name+" ADD TABLE "+f.TableName, "%s is not in publication %s", f.TableName, setup.Publication)
 	problems.Require(!publication.IsFiltered, "", "%s has a row filter or column list in publication %s, expected neither", f.TableName, setup.Publication)
-}
-
-func (f *Family) checkIdentity(problems *Problems, member *Member, setup *Setup, isPublished bool) {
-	name, identity := member.GetQualifiedName(), f.listIdentityColumns(member)
-	if containsAll(identity, f.template.Columns) {
-		problems.Require(isPublished || containsAll(f.Table.listStoredNames(), identity), "",
-			"the replica identity of %s has a generated column, so PostgreSQL 18 would reject its updates once it is published, expected an identity without one", name)
-		return
-	}
-	description := fmt.Sprintf("the replica identity of %s lacks a key column", name)
-	candidate := slices.IndexFunc(member.Indexes, func(index Index) bool {
-		return containsAll(index.Columns, setup.KeyColumns) && containsAll(index.Columns, f.template.Columns) && f.canBeIdentity(&index)
-	})
-	switch {
-	case setup.OtherPublication != "":
-		problems.Require(false, "", "%s, and publication %s depends on it: change it yourself", description, setup.OtherPublication)
-	case member.IsPartition && !slices.ContainsFunc(f.Table.FindMember(f.Table.ID).Indexes, func(index Index) bool { return index.IsPrimary }):
-		problems.Require(false, "", "%s: add a primary key to %s, without which each new partition would reject updates", description, f.TableName)
-	case candidate < 0:
-		problems.Require(false, "", "%s: create a unique index of NOT NULL columns that has the key columns of all its families, or set REPLICA IDENTITY FULL", description)
-	default:
-		problems.Require(false, "ALTER TABLE "+name+" REPLICA IDENTITY USING INDEX "+member.Indexes[candidate].Name, "%s", description)
-	}
-}
-
-func (f *Family) listIdentityColumns(member *Member) (names []string) {
-	for _, column := range f.Table.Columns {
-		if member.HasFullIdentity || slices.ContainsFunc(member.Indexes, func(index Index) bool { return index.IsIdentity && slices.Contains(index.Columns, column.Name) }) {
-			names = append(names, column.Name)
-		}
-	}
-	return names
-}
-
-func (f *Family) canBeIdentity(index *Index) bool {
-	return !slices.ContainsFunc(index.Columns, func(name string) bool {
-		column := f.Table.findColumn(name)
-		return !column.IsNotNull || column.Generation != ""
-	})
 }

@@ -22,13 +22,7 @@ func (f *Family) BuildLookup(keys [][]string) (s Statement) {
 		s.Text = f.buildResult(f.buildHiddenSelect(f.buildKeyCondition(f.addKey(&s, keys[0]))) + f.buildKeyOrder("target") + limit)
 		return s
 	}
-	arrays := joinFormatted(f.GetKeyFields(), ", ", func(fieldIndex int, field Field) string {
-		texts := make([]string, len(keys))
-		for index, key := range keys {
-			texts[index] = key[fieldIndex]
-		}
-		return s.addArgument([]byte(FormatArray(texts)), field.baseType.ArrayID)
-	})
+	arrays := f.addKeyArrays(&s, keys)
 	if len(names) == 1 {
 		// The server plans and locks only the partitions of these keys.
 		s.Text = f.buildResult(f.buildSelect(f.findKeyIndex().Orderings[names[0]].buildMembership(buildTargetColumn(names[0]), arrays)) + f.buildKeyOrder("target") + limit)
@@ -38,21 +32,40 @@ func (f *Family) BuildLookup(keys [][]string) (s Statement) {
 	for index, name := range names {
 		requested[index] = "requested." + QuoteIdentifier(name)
 	}
-	// The LIMIT keeps the planner from making the probe a join, for which that may read the whole table.
-	probe := f.buildHiddenSelect(f.buildKeyCondition(requested)) + f.buildKeyOrder("target") + " LIMIT 1"
-	s.Text = f.buildResult(fmt.Sprintf("SELECT probe.* FROM unnest(%s) AS requested(%s), LATERAL (%s) probe%s", arrays, QuoteIdentifiers(names), probe, limit))
+	s.Text = f.buildResult(fmt.Sprintf("SELECT probe.* FROM unnest(%s) AS requested(%s), LATERAL (%s) probe%s", arrays, QuoteIdentifiers(names), f.buildRowProbe(requested), limit))
 	return s
+}
+
+// buildRowProbe selects the row of the expressions in key. The LIMIT keeps the planner from making it a join, for which that may read the whole table.
+func (f *Family) buildRowProbe(key []string) string {
+	return f.buildHiddenSelect(f.buildKeyCondition(key)) + f.buildKeyOrder("target") + " LIMIT 1"
+}
+
+// findUnusedName returns a name that starts with prefix, and that none of AllFields has.
+func (f *Family) findUnusedName(prefix string) string {
+	for slices.Contains(ListNames(f.AllFields), prefix) {
+		prefix += "_"
+	}
+	return prefix
+}
+
+// addKeyArrays adds an array parameter for each key column, and returns their placeholders.
+func (f *Family) addKeyArrays(s *Statement, keys [][]string) string {
+	return joinFormatted(f.GetKeyFields(), ", ", func(fieldIndex int, field Field) string {
+		texts := make([]string, len(keys))
+		for index, key := range keys {
+			texts[index] = key[fieldIndex]
+		}
+		return s.addArgument([]byte(FormatArray(texts)), field.baseType.ArrayID)
+	})
 }
 
 // buildHiddenSelect is buildSelect for a condition with equalities. The planner drops a column that equals a constant from
 // an ORDER BY, and then accepts an index without it. Here it sees the equalities only in the first branch, after that step.
 func (f *Family) buildHiddenSelect(condition string) string {
-	names, flag := ListNames(f.Fields), "is_empty"
-	for slices.Contains(names, flag) {
-		flag += "_"
-	}
-	return fmt.Sprintf("SELECT %[1]s FROM (SELECT %[1]s, false AS %[2]s FROM %[3]s UNION ALL SELECT %[1]s, true FROM ONLY %[3]s WHERE false) AS target WHERE target.%[2]s OR %[4]s",
-		QuoteIdentifiers(names), flag, f.TableName, condition)
+	names, flag := ListNames(f.AllFields), f.findUnusedName("is_empty")
+	return fmt.Sprintf("SELECT %[1]s FROM (SELECT %[1]s%[5]s, false AS %[2]s FROM %[3]s UNION ALL SELECT %[1]s%[5]s, true FROM ONLY %[3]s WHERE false) AS target WHERE target.%[2]s OR %[4]s",
+		QuoteIdentifiers(names), flag, f.TableName, f.buildPartitionGuard()+condition+f.buildPredicateClause(flag), f.buildGuardColumn())
 }
 
 // buildDescribed selects columns from rowsQuery as "found", and from the table without any row as "described".
@@ -62,41 +75,70 @@ func (f *Family) buildDescribed(columns, rowsQuery string) string {
 		columns, rowsQuery, QuoteIdentifier(f.Fields[0].Name), f.TableName)
 }
 
-// BuildDescription returns the query that precedes each read in its transaction. It has the Fields and no row, and locks their definitions.
+// BuildDescription returns the query that precedes each read in its transaction. It has AllFields and no row, and locks their definitions.
 func (f *Family) BuildDescription() string {
-	text := fmt.Sprintf("SELECT %s FROM ONLY %s WHERE false", QuoteIdentifiers(ListNames(f.Fields)), f.TableName)
-	if f.findKeyIndex().ChecksXmin || len(f.listPartitionIndexConditions()) > 0 {
-		// The read's own guard has a later snapshot than its planner, for which the index may have been unusable.
+	text := fmt.Sprintf("SELECT %s FROM ONLY %s WHERE false", QuoteIdentifiers(ListNames(f.AllFields)), f.TableName)
+	if f.findKeyIndex().ChecksXmin || f.Table.IsPartitioned() {
+		// The read's own guard has a later snapshot than its planner, for which an index may have been unusable, or a sub-partition still attached.
 		text += f.buildGuardedLimit(1)
 	}
 	return text
 }
 
-// listPartitionIndexConditions omits an index without ChecksXmin, because a partition keeps its index while the table does.
-func (f *Family) listPartitionIndexConditions() (conditions []string) {
+// mayFailAttachedIndexesCondition does not know which of m's indexes on the columns of keyIndex is the attached one.
+func (m *Member) mayFailAttachedIndexesCondition(keyIndex *Index) bool {
+	return slices.ContainsFunc(m.listIndexesLike(keyIndex), func(index Index) bool {
+		return slices.Equal(index.Columns, keyIndex.Columns) && (index.ChecksXmin || !slices.Equal(index.Options, keyIndex.Options))
+	})
+}
+
+// listPartitionIndexConditions returns the conditions that replace buildAttachedIndexesCondition for the partitions of exemptIDs.
+func (f *Family) listPartitionIndexConditions() (conditions []string, exemptIDs []uint32) {
 	keyIndex := f.findKeyIndex()
 	for _, member := range f.Table.Members {
-		if index := member.findIndexInOrderOf(keyIndex); member.IsPartition && index != nil && index.ChecksXmin {
+		if member.ID == f.Table.ID || !member.IsPartition || !member.mayFailAttachedIndexesCondition(keyIndex) {
+			continue
+		}
+		exemptIDs = append(exemptIDs, member.ID)
+		// Only a partition with partitions may have no such index, and the planner reads those.
+		if index := member.findIndexInOrderOf(keyIndex); index != nil {
 			conditions = append(conditions, buildUsableIndexCondition(fmt.Sprintf("'%d'", member.ID), index))
 		}
 	}
-	return conditions
+	return conditions, exemptIDs
+}
+
+// buildAttachedIndexesCondition is true if each partition but those of exemptIDs has the directions of key_index in its attached index,
+// which it cannot drop. PostgreSQL requires only the same columns, operator families and collations of that index.
+// The condition covers partitions that f does not know. Unlike pg_partition_tree, it locks none.
+func (f *Family) buildAttachedIndexesCondition(exemptIDs []uint32) string {
+	return fmt.Sprintf("NOT EXISTS (WITH RECURSIVE tree (id) AS (SELECT key_index.indexrelid"+
+		" UNION ALL SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = id)) FROM tree)"+
+		" SELECT FROM tree WHERE id <> key_index.indexrelid AND (SELECT (indoption <> key_index.indoption OR indcheckxmin) AND indrelid <> ALL ('%s'::oid[]) OR %s"+
+		" FROM pg_index WHERE indexrelid = id))", FormatNumbers(exemptIDs), f.buildSubpartitionCheck())
 }
 
 // buildGuardedLimit returns a LIMIT that fails, before any row is read, if the planner could not use the key's index, or if one of conditions is false.
 func (f *Family) buildGuardedLimit(rowCount int, conditions ...string) string {
-	conditions = append(conditions, buildUsableIndexCondition(quoteLiteral(f.TableName)+"::regclass", f.findKeyIndex()))
-	conditions = append(conditions, f.listPartitionIndexConditions()...)
+	partitionConditions, exemptIDs := f.listPartitionIndexConditions()
+	var keyIndexConditions []string
+	if f.Table.IsPartitioned() {
+		keyIndexConditions = append(keyIndexConditions, f.buildAttachedIndexesCondition(exemptIDs))
+	}
+	conditions = append(conditions, buildUsableIndexCondition(quoteLiteral(f.TableName)+"::regclass", f.findKeyIndex(), keyIndexConditions...))
+	conditions = append(conditions, partitionConditions...)
 	return fmt.Sprintf(" LIMIT (SELECT CASE WHEN %s THEN %d ELSE current_setting('%s')::int END)", strings.Join(conditions, " AND "), rowCount, UnboundedReadMessage)
 }
 
 // buildUsableIndexCondition takes a negative age for that of a frozen row whose xmin has wrapped around.
-func buildUsableIndexCondition(tableID string, index *Index) string {
+// Each of conditions must hold too, for the index's row key_index of pg_index.
+func buildUsableIndexCondition(tableID string, index *Index, conditions ...string) string {
 	columns := joinFormatted(index.Columns, " AND ", func(columnIndex int, name string) string {
 		return fmt.Sprintf("pg_get_indexdef(indexrelid, %d, false) = quote_ident(%s)", columnIndex+1, quoteLiteral(name))
 	})
-	return fmt.Sprintf("EXISTS (SELECT FROM pg_index WHERE indrelid = %s AND indisvalid AND indpred IS NULL AND %s = %s AND %s"+
-		" AND (NOT indcheckxmin OR age(xmin) NOT BETWEEN 0 AND age(pg_snapshot_xmin(pg_current_snapshot())::xid)))", tableID, indexSignature, quoteLiteral(index.Signature), columns)
+	return fmt.Sprintf("EXISTS (SELECT FROM pg_index key_index WHERE indrelid = %s AND indisvalid AND %s AND %s = %s AND %s"+
+		" AND (NOT indcheckxmin OR age(xmin) NOT BETWEEN 0 AND age(pg_snapshot_xmin(pg_current_snapshot())::xid)))", tableID, index.buildPredicateCheck(), indexSignature, quoteLiteral(index.Signature),
+		strings.Join(append([]string{columns}, conditions...), " AND "))
 }
 
 // BuildPage returns a query for the Fields of the first rowCount rows that follow lastKey, unless that is nil, in the key's index.
@@ -116,9 +158,13 @@ func (f *Family) buildSortKey(name, column string) string {
 	return ordering.buildSortKey(column)
 }
 
+// listOrderedColumns returns the key's columns in the order of its index. That of a list may have further ones.
+func (f *Family) listOrderedColumns() []string {
+	return f.findKeyIndex().Columns[:len(f.template.Columns)]
+}
+
 func (f *Family) buildKeyOrder(alias string) string {
-	index := f.findKeyIndex()
-	return " ORDER BY " + joinFormatted(index.Columns, ", ", func(_ int, name string) string {
+	return " ORDER BY " + joinFormatted(f.listOrderedColumns(), ", ", func(_ int, name string) string {
 		return f.buildSortKey(name, alias+"."+QuoteIdentifier(name))
 	})
 }
@@ -148,14 +194,14 @@ func (f *Family) buildPageRows(lastKey []string, rowCount int) (s Statement) {
 // buildSuccessorConditions returns the disjoint ranges of the key's index that follow key. A row
 // comparison has one operator, so there is a range for each run of columns that share theirs.
 func (f *Family) buildSuccessorConditions(key []string) (conditions []string) {
-	index := f.findKeyIndex()
+	index, names := f.findKeyIndex(), f.listOrderedColumns()
 	var equalities, columns, values []string
-	for columnIndex, name := range index.Columns {
+	for columnIndex, name := range names {
 		ordering, column, value := index.Orderings[name], buildTargetColumn(name), key[slices.Index(f.template.Columns, name)]
 		equalities = append(equalities, ordering.buildEquality(column, value))
 		columns, values = append(columns, ordering.buildOperand(column)), append(values, ordering.buildOperand(value))
 		operator := ordering.getSuccessorOperator()
-		if next := columnIndex + 1; next == len(index.Columns) || index.Orderings[index.Columns[next]].getSuccessorOperator() != operator {
+		if next := columnIndex + 1; next == len(names) || index.Orderings[names[next]].getSuccessorOperator() != operator {
 			comparison := fmt.Sprintf("(%s) %s (%s)", strings.Join(columns, ", "), operator, strings.Join(values, ", "))
 			conditions = append(conditions, strings.Join(slices.Concat(equalities[:next-len(columns)], []string{comparison}), " AND "))
 			columns, values = nil, nil

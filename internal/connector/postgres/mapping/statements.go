@@ -29,7 +29,10 @@ func (f *Family) addKey(s *Statement, keyTexts []string) (placeholders []string)
 func buildTargetColumn(name string) string { return "target." + QuoteIdentifier(name) }
 
 func (f *Family) buildSelect(condition string) string {
-	return "SELECT " + QuoteIdentifiers(ListNames(f.Fields)) + " FROM " + f.TableName + " AS target WHERE " + condition
+	if f.partialIndex != nil {
+		return f.buildHiddenSelect(condition)
+	}
+	return "SELECT " + QuoteIdentifiers(ListNames(f.AllFields)) + " FROM " + f.TableName + " AS target WHERE " + f.buildPartitionGuard() + condition
 }
 
 // buildKeyCondition selects the row whose key columns equal the expressions in key, through the key's index.

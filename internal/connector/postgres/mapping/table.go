@@ -13,8 +13,17 @@ const (
 	persistencePermanent = "p"
 )
 
-// generationStored is the Column.Generation of a stored generated column.
-const generationStored = "s"
+// The values of Member.Kind for views.
+const (
+	kindView             = "v"
+	kindMaterializedView = "m"
+)
+
+// The values of Column.Generation for generated columns.
+const (
+	generationStored  = "s"
+	generationVirtual = "v"
+)
 
 // Table is one result of CatalogQuery. It is immutable.
 type Table struct {
@@ -26,6 +35,8 @@ type Table struct {
 	IsBeingAltered bool
 	// HasStatementActions is set if an INSERT or UPDATE that affects no row can still run a trigger or rule.
 	HasStatementActions bool
+	// CanPublishGenerated is set from PostgreSQL 18.
+	CanPublishGenerated bool
 	// Members holds the table and its descendants, in the order of their IDs.
 	Members []Member
 	Columns []Column
@@ -44,11 +55,19 @@ type Member struct {
 	Definition, Link, Version string
 	// SchemaVersion changes with each update of the catalog row of its schema.
 	SchemaVersion string
+	// ColumnCount includes dropped columns.
+	ColumnCount int
 	// CreatorID is the transaction or subtransaction that created the member.
 	CreatorID uint32
 	// IsCreatedEmpty is set for a partition that has been one, with one file, since it was created. Each of its rows was decoded.
 	IsCreatedEmpty bool
 	Indexes        []Index
+	// OtherIndexes holds the B-trees on columns that are not unique, or are deferrable. Only lists use them.
+	OtherIndexes []Index
+	// PartialIndexes holds the unique indexes with a Predicate.
+	PartialIndexes []Index
+	// OtherPartialIndexes is to PartialIndexes what OtherIndexes is to Indexes.
+	OtherPartialIndexes []Index
 }
 
 // Index is a unique index on columns that holds for all rows, also within a statement.
@@ -66,6 +85,12 @@ type Index struct {
 	ChecksXmin bool
 	// Orderings is keyed by Columns. It is nil for the index of a partition.
 	Orderings map[string]*Ordering
+	// Predicate, unless nil, selects the rows for which the index holds.
+	Predicate *Predicate
+}
+
+func (i *Index) hasColumns(names []string) bool {
+	return len(i.Columns) == len(names) && containsAll(i.Columns, names)
 }
 
 // Column is a column of a table.
@@ -134,14 +159,27 @@ func (t *Table) findColumn(name string) *Column {
 	return &t.Columns[index]
 }
 
-// listStoredNames returns the names of the columns that are not generated.
-func (t *Table) listStoredNames() (names []string) {
-	for _, column := range t.Columns {
-		if column.Generation == "" {
+func (t *Table) listNames(isSelected func(*Column) bool) (names []string) {
+	for index := range t.Columns {
+		if column := &t.Columns[index]; isSelected(column) {
 			names = append(names, column.Name)
 		}
 	}
 	return names
+}
+
+// listStoredNames returns the names of the columns that are not generated.
+func (t *Table) listStoredNames() []string {
+	return t.listNames(func(c *Column) bool { return c.Generation == "" })
+}
+
+func (t *Table) hasVirtualColumn() bool {
+	return slices.ContainsFunc(t.Columns, func(c Column) bool { return c.Generation == generationVirtual })
+}
+
+// publishesGenerated reports whether decoded rows have the stored generated columns.
+func (t *Table) publishesGenerated() bool {
+	return t.Publication != nil && t.Publication.HasGeneratedColumns
 }
 
 // getBaseType resolves domains.
@@ -164,9 +202,18 @@ func (t *Table) appendTypes(types []*Type, id uint32) []*Type {
 	return types
 }
 
+func (m *Member) listAllPartialIndexes() []Index {
+	return slices.Concat(m.PartialIndexes, m.OtherPartialIndexes)
+}
+
+func (m *Member) listAllIndexes() []Index { return slices.Concat(m.Indexes, m.OtherIndexes) }
+
 // GetQualifiedName returns the member's name for a statement.
 func (m *Member) GetQualifiedName() string { return m.Schema + "." + m.Name }
 
 func containsAll(names, required []string) bool {
 	return !slices.ContainsFunc(required, func(name string) bool { return !slices.Contains(names, name) })
 }
+
+// IsPartitioned is also true for a table that has no partition yet.
+func (t *Table) IsPartitioned() bool { return t.FindMember(t.ID).Kind == kindPartitioned }

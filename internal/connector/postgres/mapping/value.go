@@ -28,11 +28,16 @@ var pairedSurrogatesPattern = regexp.MustCompile(`^(?i:[^\\]|\\[^u]|\\u[^d]|\\ud
 func (t *Type) isJSON() bool  { return t.Output == "json_out" || t.Output == "jsonb_out" }
 func (t *Type) isBytes() bool { return t.Output == "byteaout" }
 
-// BuildWrite returns the state of a row's key, if it has one. texts is parallel to f.Fields, and nil stands for NULL.
+// BuildWrite returns the state of a row's key, if it has one. texts is parallel to f.Fields or a result of GetTexts, and nil stands for NULL.
 func (f *Family) BuildWrite(texts [][]byte) origin.Write {
-	write, last := origin.Write{Key: f.BuildKey(texts)}, len(texts)-1
+	if f.IsList() {
+		return f.buildListRow(texts)
+	}
+	write, last := origin.Write{Key: f.BuildKey(texts)}, len(f.Fields)-1
 	switch {
 	case write.Key == nil:
+	case f.IsExcluded(texts):
+		write.IsDelete = true
 	case slices.ContainsFunc(texts, func(text []byte) bool { return string(text) == SkippedText }):
 		write.IsInvalidation = true
 	case f.isJSON():
@@ -127,6 +132,9 @@ func (f *Family) parseValue(keyTexts []string, value []byte) (fields []Field, te
 		encoded, isPresent := object[field.Name]
 		if !isPresent {
 			continue
+		}
+		if field.Generation != "" {
+			return nil, nil, fmt.Errorf("field %q is a generated column of %s, expected a value without it", field.Name, f.TableName)
 		}
 		delete(object, field.Name)
 		text, err := f.parseJSON(field.baseType, encoded)

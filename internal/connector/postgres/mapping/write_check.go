@@ -17,6 +17,8 @@ const (
 	RollbackConcurrentDelete  Rollback = "another transaction has deleted or replaced the row"
 	RollbackConcurrentInsert  Rollback = "another transaction has inserted the key"
 	RollbackEquatedKey        Rollback = "a unique index equates the key with that of another row"
+	RollbackExcludedRow       Rollback = "a row that does not match where has the key"
+	RollbackLeftFilter        Rollback = "the written row would not match where"
 	RollbackExpired           Rollback = "the write has waited past its request timeout"
 	RollbackMissingRow        Rollback = "no row has the key"
 )
@@ -43,6 +45,7 @@ func BuildDeadlineCheck(deadline string) string {
 func FindRollback(code, message string) Rollback {
 	for _, rollback := range []Rollback{
 		RollbackChangedDefinition, RollbackChangedIdentity, RollbackConcurrentDelete, RollbackConcurrentInsert, RollbackEquatedKey, RollbackExpired, RollbackMissingRow,
+		RollbackExcludedRow, RollbackLeftFilter,
 	} {
 		if code == codeUndefinedObject && strings.Contains(message, rollbackPrefix+string(rollback)) {
 			return rollback
@@ -79,8 +82,8 @@ func (f *Family) buildDefinitionCondition(write *RowWrite) string {
 	if !write.isDelete && f.canInsert(write.fields) && !f.Table.HasStatementActions {
 		format += "\nAND NOT " + strings.ReplaceAll(hasStatementActions, "root.id", "'%[1]d'")
 	}
-	numbers, columns := make([]uint32, len(f.Fields)), make([]string, len(f.Fields))
-	for index, field := range f.Fields {
+	numbers, columns := make([]uint32, len(f.AllFields)), make([]string, len(f.AllFields))
+	for index, field := range f.AllFields {
 		numbers[index], columns[index] = uint32(field.Number), fmt.Sprintf("%d %d %d %s", field.Number, field.TypeID, field.Modifier, field.Name)
 	}
 	return fmt.Sprintf(strings.ReplaceAll(format, " = ", " OPERATOR(pg_catalog.=) "),
@@ -89,6 +92,9 @@ func (f *Family) buildDefinitionCondition(write *RowWrite) string {
 
 // IsDuplicateOfKey reports whether a violation of the named unique index shows that a row with exactly the inserted key exists.
 func (f *Family) IsDuplicateOfKey(indexName string) bool {
+	if f.filter != nil {
+		return false // The row may be outside it.
+	}
 	for _, index := range f.Table.FindMember(f.Table.ID).Indexes {
 		for _, field := range f.GetKeyFields() {
 			if ordering := index.Orderings[field.Name]; ordering != nil && !ordering.isExact(field.baseType) {

@@ -51,7 +51,13 @@ func StartForShortTest(t testing.TB, settings ...string) *Server {
 	return startForTest(t, OldestVersion, settings)
 }
 
-func startForTest(t testing.TB, minVersion int, settings []string) *Server {
+// FindForTest returns the default version, or skips the test if PostgreSQL is not installed.
+func FindForTest(t testing.TB) Installation {
+	t.Helper()
+	return findAtLeastForTest(t, OldestVersion)
+}
+
+func findAtLeastForTest(t testing.TB, minVersion int) Installation {
 	t.Helper()
 	installation, err := findAtLeast(minVersion)
 	if errors.Is(err, ErrNotInstalled) {
@@ -60,7 +66,12 @@ func startForTest(t testing.TB, minVersion int, settings []string) *Server {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s, err := installation.StartServer(append([]string{"fsync = off", "shared_buffers = 16MB"}, settings...)...)
+	return installation
+}
+
+func startForTest(t testing.TB, minVersion int, settings []string) *Server {
+	t.Helper()
+	s, err := findAtLeastForTest(t, minVersion).StartServer(append([]string{"fsync = off", "shared_buffers = 16MB"}, settings...)...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -87,8 +98,7 @@ func (i Installation) StartServer(settings ...string) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = s.runProgram("initdb", "--no-sync", "--auth=trust", "--username=postgres", "--encoding=UTF8", "--locale=C", s.GetDataDirectory())
-	return s, s.configureAndStart(err, append([]string{"wal_level = logical", "listen_addresses = ''"}, settings...))
+	return s, s.configureAndStart(s.createDataDirectory(), append([]string{"wal_level = logical", "listen_addresses = ''"}, settings...))
 }
 
 // StartStandby starts a streaming replica of s, with further settings.
@@ -99,6 +109,9 @@ func (s *Server) StartStandby(settings ...string) (*Server, error) {
 	}
 	return standby, standby.configureAndStart(nil, settings)
 }
+
+// Start starts a server from TakeBackup, and removes it after a failure.
+func (s *Server) Start() error { return s.configureAndStart(nil, nil) }
 
 // TakeBackup returns a stopped server that holds a base backup of s. options are those of pg_basebackup.
 func (s *Server) TakeBackup(options ...string) (*Server, error) {

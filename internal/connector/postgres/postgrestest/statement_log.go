@@ -14,13 +14,25 @@ var StatementLogSettings = []string{"log_statement = all", "log_line_prefix = '%
 // loggedQueryPattern matches the process ID, the time and the keys of a read in the server's log.
 var loggedQueryPattern = regexp.MustCompile(`(?m)^(\d+) (\d+)\.(\d+) LOG:  execute <unnamed>: SELECT \*, .*SELECT "id".* ANY .*\n.*DETAIL:  [pP]arameters: \$1 = '(.*)'$`)
 
+// findLoggedReads applies loggedQueryPattern only to the statements that may match. On a whole log it takes many seconds.
+func findLoggedReads(content []byte) (matches [][]string) {
+	previous := ""
+	for line := range strings.Lines(string(content)) {
+		if strings.Contains(previous, "execute <unnamed>: SELECT *, ") {
+			matches = append(matches, loggedQueryPattern.FindAllStringSubmatch(previous+line, 1)...)
+		}
+		previous = line
+	}
+	return matches
+}
+
 // FindReaderProcessID returns the process ID of the backend of the last read that CountLoggedReads counts.
 func (s *Server) FindReaderProcessID() (int, error) {
 	content, err := os.ReadFile(s.GetLogPath())
 	if err != nil {
 		return 0, err
 	}
-	matches := loggedQueryPattern.FindAllStringSubmatch(string(content), -1)
+	matches := findLoggedReads(content)
 	if len(matches) == 0 {
 		return 0, errors.New("the server's log has no read, expected at least one")
 	}
@@ -34,7 +46,7 @@ func (s *Server) CountLoggedReads() (total, peak int, err error) {
 		return 0, 0, err
 	}
 	countsByMillisecond := map[int]int{}
-	for _, match := range loggedQueryPattern.FindAllStringSubmatch(string(content), -1) {
+	for _, match := range findLoggedReads(content) {
 		millisecond, err := strconv.Atoi(match[2] + match[3])
 		if err != nil {
 			return 0, 0, err

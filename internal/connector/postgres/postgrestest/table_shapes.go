@@ -1,7 +1,9 @@
 package postgrestest
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -9,6 +11,8 @@ import (
 type TableShape struct {
 	Name       string
 	KeyColumns []string
+	// Where, unless empty, is the filter of the table's family.
+	Where string
 	// partitioning follows the columns, indexes precedes the rows, and afterRows follows them. In each, @ stands for Name.
 	partitioning, indexes, afterRows string
 }
@@ -65,6 +69,22 @@ var TableShapes = []TableShape{
 	},
 }
 
+// deletedRows gives each key three further rows, with a NULL size, of which the statistics know nothing.
+const deletedRows = "ANALYZE @; INSERT INTO @ SELECT id, site, sku, NULL, 0 FROM @, generate_series(1, 3)"
+
+// AllTableShapes continues TableShapes with tables whose families have filters. Each partial index has a competitor with all rows.
+var AllTableShapes = slices.Concat(TableShapes, []TableShape{
+	{Name: "filtered", KeyColumns: []string{"id"}, Where: "site = 3 AND quantity > 100", indexes: "CREATE INDEX ON @ (id) WHERE site = 3; CREATE INDEX ON @ (site, id)", afterRows: "ANALYZE @"},
+	{
+		Name: "soft_deleted", KeyColumns: []string{"sku"}, Where: "size IS NOT NULL AND site < 3",
+		indexes: "CREATE INDEX ON @ (sku); CREATE UNIQUE INDEX ON @ (sku) INCLUDE (id, site, quantity) WITH (fillfactor = 10) WHERE size IS NOT NULL", afterRows: deletedRows,
+	},
+	{
+		Name: "soft_deleted_hashed", KeyColumns: []string{"site", "id"}, Where: "size IN (0, 1)", partitioning: buildHashPartitions("@", "id", 4),
+		indexes: "CREATE INDEX ON @ (site, id DESC) INCLUDE (size, quantity); CREATE UNIQUE INDEX ON @ (site, id DESC) WHERE size IN (0, 1)", afterRows: deletedRows,
+	},
+})
+
 func buildHashPartitions(table, column string, count int) string {
 	text := "PARTITION BY HASH (" + column + ")"
 	for index := range count {
@@ -102,7 +122,7 @@ func (s *TableShape) GetKeyTemplate() string {
 // BuildContentQuery returns a query for a JSON object from each key to its value, which is the text of quantity.
 func (s *TableShape) BuildContentQuery() string {
 	columns := strings.Join(s.KeyColumns, ", ")
-	return fmt.Sprintf("SELECT json_object_agg(concat_ws(':', '%[1]s', %[2]s), quantity::text) FROM %[1]s WHERE (%[2]s) IS NOT NULL", s.Name, columns)
+	return fmt.Sprintf("SELECT json_object_agg(concat_ws(':', '%[1]s', %[2]s), quantity::text) FROM %[1]s WHERE (%[2]s) IS NOT NULL AND (%s)", s.Name, columns, cmp.Or(s.Where, "true"))
 }
 
 // HasDeadRows reports whether the table's indexes have entries of rows that no query sees.

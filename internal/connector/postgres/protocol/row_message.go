@@ -38,6 +38,7 @@ type RowMessage struct {
 	// SubtransactionID is that of the change's subtransaction or transaction within a stream, and otherwise 0.
 	SubtransactionID uint32
 	RelationID       uint32
+	IsInsert         bool
 	// OldTuple or NewTuple is empty if the message has none.
 	OldTuple, NewTuple []TupleColumn
 }
@@ -46,7 +47,7 @@ type RowMessage struct {
 func (m *RowMessage) Parse(data []byte, isInStream bool) error {
 	r := messageReader{data: data}
 	messageType := pglogrepl.MessageType(r.readByte())
-	*m = RowMessage{OldTuple: m.OldTuple[:0], NewTuple: m.NewTuple[:0]}
+	*m = RowMessage{IsInsert: messageType == pglogrepl.MessageTypeInsert, OldTuple: m.OldTuple[:0], NewTuple: m.NewTuple[:0]}
 	if isInStream {
 		m.SubtransactionID = r.readUint32()
 	}

@@ -61,6 +61,10 @@ func (w *World) Start(address rpc.Address) *Process {
 	return p
 }
 
+// MoveAddress makes new connections to address reach holder, as a change of DNS does. The former holder
+// keeps running with its connections. holder is nil for a process that Start is about to add.
+func (w *World) MoveAddress(address rpc.Address, holder *Process) { w.processes[address] = holder }
+
 // Listen passes incoming connections to handler.
 func (p *Process) Listen(handler rpc.Handler) { p.handler = handler }
 

@@ -11,6 +11,7 @@ import (
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/host"
+	"example.com/lodestar/internal/status"
 )
 
 // Families lists the tables of a Database. Each maps the keys "FAMILY:{ID}", with a decimal ID, to text values, and starts empty.
@@ -20,7 +21,7 @@ var Families = []string{"price", "stock"}
 type Database interface {
 	// CreateStore creates the origin's data directory.
 	CreateStore(fs vfs.FS, directory string) error
-	// StartOrigin is called again after each Close.
+	// StartOrigin is called again after each Close, and for each replica.
 	StartOrigin(loop *rpc.Loop, options host.Options) (Origin, error)
 	// Begin opens a transaction.
 	Begin() (Transaction, error)
@@ -28,6 +29,8 @@ type Database interface {
 	RemoveRows(family string) error
 	// Disconnect ends the origin's connections.
 	Disconnect() error
+	// PauseStreams keeps the commits from the origin until resume is called. Queries go on.
+	PauseStreams() (resume func())
 	// DropPosition makes the database forget the changes that the origin has not received. The origin is stopped.
 	DropPosition() error
 }
@@ -35,6 +38,8 @@ type Database interface {
 // Origin is a running origin.
 type Origin interface {
 	rpc.Handler
+	status.Reporter
+	CheckAvailable() error
 	GetBackend() *cdc.Backend
 	Close() error
 }

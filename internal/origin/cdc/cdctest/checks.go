@@ -1,16 +1,15 @@
 package cdctest
 
 import (
-	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/cdc"
-	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/scanner"
 )
 
@@ -36,6 +35,14 @@ var Checks = []Check{
 	{"WritesApplyInOrder", checkWrites},
 	{"ScanReadsEachRowOnce", checkScan},
 	{"ExportHoldsEachRow", checkExport},
+	{"ListFollowsItsRows", checkListMembership},
+	{"EachRowOfAListTakesAPermit", checkListPermits},
+	{"SnapshotOfAListIsAPrefix", checkSiblingOrder},
+	{"SnapshotOfAListIncludesOvertakenCommits", checkOvertakenSibling},
+	{"PagesHoldWholeLists", checkListPages},
+	{"ReplicaTakesOverWithoutAGap", checkTakeover},
+	{"ReplicaRepeatsUnappliedCommits", checkTakeoverOfUnappliedCommits},
+	{"DeposedReplicaIsFenced", checkFence},
 }
 
 // loadUnstreamedRows gives the database rows that only a query can find.
@@ -100,6 +107,11 @@ func checkLargeTransaction(h *harness) {
 	h.stopOrigin()
 	h.startOrigin()
 	h.awaitAvailable()
+	h.expectLargeTransactionStored()
+}
+
+// expectLargeTransactionStored checks that a new stream has completed the transaction, without a gap or a repeated change.
+func (h *harness) expectLargeTransactionStored() {
 	h.expectUnchanged("price:{1}")
 	h.expectUnchanged("price:{2}")
 	row, err := h.backend.ReadRow(fmt.Appendf(nil, "price:{%d}", largeRowCount))
@@ -198,10 +210,17 @@ func checkLostPosition(h *harness) {
 
 func checkWrites(h *harness) {
 	first, second := []byte("price:{1}"), []byte("price:{2}")
-	outcomes := h.backend.ApplyWrites([]origin.Write{
-		{Key: first, Value: []byte("a")}, {Key: first, Value: []byte("a")}, {Key: second, Value: []byte("b")},
-		{Key: second, IsDelete: true}, {Key: second, IsDelete: true}, {Key: first, Value: []byte("c")},
-	})()
+	var outcomes []origin.Outcome
+	retryUntilSuccess("the writes", func() error {
+		outcomes = h.backend.ApplyWrites([]origin.Write{
+			{Key: first, Value: []byte("a")}, {Key: first, Value: []byte("a")}, {Key: second, Value: []byte("b")},
+			{Key: second, IsDelete: true}, {Key: second, IsDelete: true}, {Key: first, Value: []byte("c")},
+		})()
+		if slices.ContainsFunc(outcomes, func(outcome origin.Outcome) bool { return outcome.Status != wire.WriteRefused }) {
+			return nil
+		}
+		return errors.New(outcomes[0].Reason)
+	})
 	for index, outcome := range outcomes {
 		if outcome.Status != wire.WriteSequenced || index > 0 && outcome.Version <= outcomes[index-1].Version {
 			failf("outcomes are %+v, expected each write to be sequenced with a higher version", outcomes)
@@ -246,9 +265,7 @@ func checkExport(h *harness) {
 	const rowCount = 25
 	h.loadUnstreamedRows(rowCount)
 	h.commitRows("price", rowCount, 2, "streamed")
-	_, err := h.backend.Export(context.Background(), host.ExportOptions{OutputDirectory: "/export", PartitionCount: partitionCount, Preload: 1, RowsPerSecond: 200})
-	requireNoError(err)
-	exportedRows := h.readExport("/export")
+	exportedRows := h.exportRows(200)
 	for family, lastID := range map[string]int{"price": rowCount + 1, "stock": rowCount} {
 		for id := 1; id <= lastID; id++ {
 			if key := fmt.Sprintf("%s:{%d}", family, id); exportedRows[key] != h.readRow(key) {

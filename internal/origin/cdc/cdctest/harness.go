@@ -22,15 +22,17 @@ import (
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
-	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/origin/rowstore"
+	"example.com/lodestar/internal/verify/testsize"
 )
 
 const (
 	partitionCount = 4
 	retryTimeout   = time.Minute
+	// raceSlowdown is below the 15 times more CPU that a large transaction takes under the race detector, where Pebble records a stack for each read.
+	raceSlowdown = 5
 	// absent is the value of a key without a row.
 	absent = ""
 )
@@ -87,7 +89,7 @@ func (h *harness) startRoles() {
 	h.startOrigin()
 	h.startRole(rpc.Address{Region: "r0", HostPort: "admission:1"}, func(loop *rpc.Loop) (handler rpc.Handler, _ func() error, err error) {
 		loop.Do(func() {
-			handler, err = admission.NewServer(loop, admission.Options{Origin: originAddress, ServerCount: 1, Logger: h.logger, Registerer: prometheus.NewRegistry()})
+			handler, err = admission.NewServer(loop, admission.Options{Origins: []rpc.Address{originAddress}, Servers: make([]rpc.Address, 1), Logger: h.logger, Registerer: prometheus.NewRegistry()})
 		})
 		return handler, nil, err
 	})
@@ -98,17 +100,8 @@ func (h *harness) startRoles() {
 func (h *harness) reportFatal(cause error) { h.logger.Error("a role failed", "error", cause) }
 
 func (h *harness) startOrigin() {
-	h.stopOrigin = h.startRole(originAddress, func(loop *rpc.Loop) (rpc.Handler, func() error, error) {
-		started, err := h.database.StartOrigin(loop, host.Options{
-			Options: origin.Options{Logs: []rpc.Address{logAddress}, Budget: 100_000, OnFatal: h.reportFatal, Logger: h.logger, Registerer: prometheus.NewRegistry()},
-			FS:      h.disk, Directory: "/origin", InlineLimit: 4 << 10, StartedAt: time.Now(),
-		})
-		if err != nil {
-			return nil, nil, err
-		}
-		h.backend = started.GetBackend()
-		return started, started.Close, nil
-	})
+	started := h.startReplica(nil, 0, "/origin")
+	h.backend, h.stopOrigin = started.GetBackend(), started.stop
 }
 
 // startRole serves the handler that create returns. release may be nil.
@@ -145,13 +138,17 @@ func (h *harness) stopRoles() {
 
 // retryUntilSuccess is for refusals, which the contract allows for a while.
 func retryUntilSuccess(description string, attempt func() error) {
-	for deadline := time.Now().Add(retryTimeout); ; time.Sleep(10 * time.Millisecond) {
+	timeout := retryTimeout
+	if testsize.IsRaceEnabled {
+		timeout *= raceSlowdown
+	}
+	for deadline := time.Now().Add(timeout); ; time.Sleep(10 * time.Millisecond) {
 		err := attempt()
 		if err == nil {
 			return
 		}
 		if time.Now().After(deadline) {
-			failf("%s failed for %v: %w", description, retryTimeout, err)
+			failf("%s failed for %v: %w", description, timeout, err)
 		}
 	}
 }
@@ -192,8 +189,16 @@ func (h *harness) readRow(key string) (row observedRow) {
 	return row
 }
 
-// readExport returns the rows of each partition in directory.
-func (h *harness) readExport(directory string) map[string]observedRow {
+// exportRows makes an export, and returns the rows of each partition.
+func (h *harness) exportRows(rowsPerSecond int) map[string]observedRow {
+	const directory = "/export"
+	retryUntilSuccess("the export", func() error {
+		_, err := h.backend.Export(context.Background(), host.ExportOptions{OutputDirectory: directory, PartitionCount: partitionCount, Preload: 1, RowsPerSecond: rowsPerSecond})
+		if !errors.Is(err, host.ErrUnavailable) {
+			requireNoError(err)
+		}
+		return err
+	})
 	rows := map[string]observedRow{}
 	for partition := range keyspace.Partition(partitionCount) {
 		reader, err := snapshot.Open(h.disk, directory, partition)

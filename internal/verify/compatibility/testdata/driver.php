@@ -4,11 +4,14 @@ declare(strict_types=1);
 
 $settings = json_decode(fgets(STDIN));
 if ($settings->isCluster) {
-    $client = new RedisCluster(null, $settings->addresses);
+    $client = new RedisCluster(null, $settings->addresses, 0, 0, false, $settings->password ?? null);
 } else {
     [$host, $port] = explode(':', $settings->addresses[0]);
     $client = new Redis();
     $client->connect($host, (int) $port);
+    if (isset($settings->password)) {
+        $client->auth($settings->password);
+    }
 }
 
 function runTransaction(Redis|RedisCluster $client, array $commands): array

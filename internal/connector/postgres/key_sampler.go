@@ -1,0 +1,32 @@
+package postgres
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"example.com/lodestar/internal/origin/cdc"
+)
+
+// SampleKeys implements cdc.KeySampler. It does not check the catalogs, because any key is a valid sample.
+func (r *reader) SampleKeys(family *cdc.Family, rowCount int) (keys [][]byte, _ error) {
+	if err := r.selectLockTimeout(false); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(r.session.ctx, statementTimeout)
+	defer cancel()
+	f := getMapping(family)
+	result := r.catalog.conn.ExecParams(ctx, f.BuildSample(rowCount), nil, nil, nil, nil)
+	for result.NextRow() {
+		if key := f.BuildKey(result.Values()); key != nil {
+			keys = append(keys, key)
+		}
+	}
+	_, err := result.Close()
+	if hasCode(err, codeInsufficientPrivilege) {
+		err = fmt.Errorf("%w; random rows need GRANT SELECT (ctid) ON %s", err, f.TableName)
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	return slices.CompactFunc(keys, bytes.Equal), classifyError(f, err)
+}

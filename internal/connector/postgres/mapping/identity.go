@@ -1,0 +1,178 @@
+package mapping
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/lodestar/internal/config"
+)
+
+// A decoded UPDATE or DELETE has the old values of only the columns of the replica identity. This file checks that the identity has
+// those that a family needs, and otherwise finds DDL after which PostgreSQL accepts every change that it accepted before.
+
+// IdentityIndexPrefix starts the name of each index that the set-up creates.
+const IdentityIndexPrefix = "lodestar_identity_"
+
+const (
+	indexCost         = "the build reads the table twice and blocks no write. The index takes disk space and an entry for each insert, and limits its columns to 2,704 bytes a row"
+	indexIdentityCost = "a brief exclusive lock, and the old values of the index's columns in the WAL of each delete, and of each update that changes one. " +
+		"Set another identity before you drop the index, or PostgreSQL rejects the table's updates"
+	fullIdentityCost = "a brief exclusive lock, and the whole old row, with its TOAST values, in the WAL of each update and delete. " +
+		"PostgreSQL then rejects the table's updates if a publication gets a column list for it, or, from version 18, if the table has a generated column that a publication omits"
+)
+
+// OtherPublication is a publication, other than the origin's, of the updates or deletes of a table.
+type OtherPublication struct {
+	Name string
+	// Columns is nil without a column list.
+	Columns             []string
+	HasGeneratedColumns bool
+}
+
+// ListIdentityColumns returns the columns whose old values the family of settings needs in a decoded change.
+func ListIdentityColumns(settings *config.PostgresTable) []string {
+	template, err := settings.ParseKeys()
+	if err != nil {
+		return nil // NewFamily reports it.
+	}
+	return mergeNames(template.Columns, listMembershipColumns(settings))
+}
+
+// ListIdentityColumns returns the result of that function for f.Settings.
+func (f *Family) ListIdentityColumns() []string { return f.identityColumns }
+
+// mergeNames returns each name of lists once, in the order of first occurrence.
+func mergeNames(lists ...[]string) (names []string) {
+	for _, name := range slices.Concat(lists...) {
+		if !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// listMemberIdentity returns the columns of member's present replica identity.
+func (t *Table) listMemberIdentity(member *Member) []string {
+	if member.HasFullIdentity {
+		return t.listNames(func(*Column) bool { return true })
+	}
+	for _, index := range member.Indexes {
+		if index.IsIdentity {
+			return index.Columns
+		}
+	}
+	return nil
+}
+
+// canIndexIdentity reports whether an index on the columns with names can be a replica identity.
+func (t *Table) canIndexIdentity(names []string) bool {
+	return containsAll(t.listNames(func(c *Column) bool { return c.IsNotNull && c.Generation == "" }), names)
+}
+
+func (f *Family) checkIdentity(problems *Problems, member *Member, setup *Setup, isPublished bool) {
+	name, identity := member.GetQualifiedName(), f.Table.listMemberIdentity(member)
+	// A column that the table lacks is a problem of its own family.
+	required := slices.DeleteFunc(mergeNames(setup.IdentityColumns, f.identityColumns), func(name string) bool { return f.Table.findColumn(name) == nil })
+	if containsAll(identity, f.identityColumns) {
+		if !isPublished && !containsAll(f.Table.listStoredNames(), identity) {
+			problems.Require(!f.Table.canIndexIdentity(required) && !f.Table.hasVirtualColumn(), "",
+				"the replica identity of %s has a generated column, so PostgreSQL 18 would reject its updates once it is published, expected an identity without one", name)
+			f.Table.requireGeneratedColumns(problems, setup)
+		}
+		return
+	}
+	description := fmt.Sprintf("the replica identity of %s lacks a key column, expected the old values of (%s) in its changes", name, QuoteIdentifiers(required))
+	if member.IsPartition && !slices.ContainsFunc(f.Table.FindMember(f.Table.ID).Indexes, func(index Index) bool { return index.IsPrimary }) {
+		problems.Require(false, "", "%s: add a primary key to %s, without which each new partition would reject updates", description, f.TableName)
+		return
+	}
+	if len(setup.OtherPublications) > 0 {
+		// A subscriber, and a publication's row filter, need every column that the identity has now.
+		required = mergeNames(required, identity)
+	}
+	if index := f.Table.findIdentityIndex(member, required, identity); index != nil {
+		addIndexIdentity(problems, member, setup, index, description)
+	} else {
+		f.addFullIdentity(problems, member, setup, description)
+	}
+}
+
+// findIdentityIndex returns an index of member that has the columns of required and can be its identity. That
+// has no Name if it must first be created. The result is nil if there can be none, as for a nullable column.
+func (t *Table) findIdentityIndex(member *Member, required, identity []string) *Index {
+	if !t.canIndexIdentity(required) {
+		return nil
+	}
+	var created *Index
+	for _, index := range member.Indexes {
+		switch {
+		case !t.canIndexIdentity(index.Columns):
+		case containsAll(index.Columns, required):
+			return &index
+		case created == nil || slices.Equal(index.Columns, identity):
+			// The columns of a unique index make the new one unique, so it rejects no row as a duplicate.
+			created = &Index{Columns: mergeNames(required, index.Columns)}
+		}
+	}
+	return created
+}
+
+func addIndexIdentity(problems *Problems, member *Member, setup *Setup, index *Index, description string) {
+	for _, other := range setup.OtherPublications {
+		if other.Columns != nil && !containsAll(other.Columns, index.Columns) {
+			problems.Require(false, "", "%s, and publication %s depends on it: first add the columns (%s) to its column list and to its subscribers, or PostgreSQL would reject updates",
+				description, other.Name, QuoteIdentifiers(index.Columns))
+			return
+		}
+	}
+	name, indexName := member.GetQualifiedName(), index.Name
+	if indexName == "" {
+		indexName = fmt.Sprintf("%s%d_%08x", IdentityIndexPrefix, member.ID, uint32(hashFacts(index.Columns)))
+		if slices.Contains(setup.InvalidIndexes, indexName) {
+			problems.Add(Problem{Description: "an earlier build of " + indexName + " failed", Statement: "DROP INDEX CONCURRENTLY " + member.Schema + "." + indexName, IsConcurrent: true})
+		}
+		problems.Add(Problem{
+			Description: fmt.Sprintf("%s has no unique index of NOT NULL columns that can be its replica identity", name), Cost: indexCost,
+			Statement: fmt.Sprintf("CREATE UNIQUE INDEX CONCURRENTLY %s ON %s (%s)", indexName, name, QuoteIdentifiers(index.Columns)), IsConcurrent: true,
+		})
+	}
+	problems.Add(Problem{
+		Description: description, Cost: indexIdentityCost + setup.describeSubscriberCost(),
+		Statement: "ALTER TABLE " + name + " REPLICA IDENTITY USING INDEX " + indexName, IsManual: len(setup.OtherPublications) > 0,
+	})
+}
+
+func (f *Family) addFullIdentity(problems *Problems, member *Member, setup *Setup, description string) {
+	description += ", which no unique index of NOT NULL columns can have"
+	if f.Table.hasVirtualColumn() {
+		problems.Require(false, "", "%s, and under REPLICA IDENTITY FULL its virtual generated column would make PostgreSQL reject updates: make those columns NOT NULL", description)
+		return
+	}
+	hasGeneratedColumn := len(f.Table.listStoredNames()) < len(f.Table.Columns)
+	for _, other := range setup.OtherPublications {
+		if other.Columns != nil || hasGeneratedColumn && f.Table.CanPublishGenerated && !other.HasGeneratedColumns {
+			problems.Require(false, "", "%s, and publication %s depends on it: it omits columns, so under REPLICA IDENTITY FULL PostgreSQL would reject updates; "+
+				"make those columns NOT NULL, or publish all columns there, also generated ones", description, other.Name)
+			return
+		}
+	}
+	cost := fullIdentityCost
+	if hasGeneratedColumn && f.Table.CanPublishGenerated && !f.Table.publishesGenerated() {
+		f.Table.requireGeneratedColumns(problems, setup)
+		cost += ". Therefore set publish_generated_columns first, as above"
+	}
+	problems.Add(Problem{
+		Description: description, Cost: cost + setup.describeSubscriberCost(),
+		Statement: "ALTER TABLE " + member.GetQualifiedName() + " REPLICA IDENTITY FULL", IsManual: true,
+	})
+}
+
+// describeSubscriberCost returns a sentence that follows another cost, or nothing.
+func (s *Setup) describeSubscriberCost() string {
+	if len(s.OtherPublications) == 0 {
+		return ""
+	}
+	names := joinFormatted(s.OtherPublications, ", ", func(_ int, other OtherPublication) string { return other.Name })
+	return ". The subscribers of publication " + names + " keep the old values that they get now, and get the further ones. " +
+		"Check first that none takes the replica identity for a row's primary key"
+}

@@ -1,0 +1,130 @@
+package postgres
+
+import (
+	"testing"
+
+	"example.com/lodestar/internal/connector/postgres/postgrestest"
+)
+
+// startHostBehindSameNameStandby lists a host that cascades from an unlisted standby. Both have the default name.
+func (f *testFleet) startHostBehindSameNameStandby() (host, unlisted *postgrestest.Server) {
+	unlisted = f.startStandby()
+	host = (&testFleet{T: f.T, server: unlisted}).startStandby()
+	f.listServers(f.server, host)
+	return host, unlisted
+}
+
+func TestWithdrawnHostThatStreamsALaterTimelineStopsProgress(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	host, unlisted := f.startHostBehindSameNameStandby()
+	f.withdrawStandby(formatHostTarget(host))
+	f.promoteStandby(unlisted)
+	f.waitUntil("the host has the successor's price", func() bool { return f.executeAt(host, "SELECT price FROM products WHERE id = 1") == "7.00" })
+	f.waitForStatus(errSuperseded.Error())
+	f.expectNoProgress()
+}
+
+func TestUnlistedStandbyIsFoundWhenASameNameHostStopsCascading(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	host, unlisted := f.startHostBehindSameNameStandby()
+	f.attachStandby(host, f.server, defaultStandbyName)
+	f.waitUntilListed(2)
+	f.waitUntil("the origin awaits both senders", func() bool { return len(f.listUnlisted(defaultStandbyName)) == 2 })
+	f.expectProgressFor(missingStandbyDelay / 4)
+	f.promoteStandby(unlisted)
+	f.expectLastingRefusal()
+}
+
+// In both fleets the origin sees one sender, and a host of its name that streams from an unknown address. The host is withdrawn
+// and falls silent, and then the sender ends. A refusal would thus follow each maintenance of a standby behind a proxy.
+func TestWithdrawnSilentHostBehindASameNameStandbyEqualsOneThatStreamsFromThePrimary(t *testing.T) {
+	t.Parallel()
+	for name, isCascading := range map[string]bool{"same-name standby is promoted": true, "host is stopped": false} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, productsSchema, priceTable)
+			host := f.startStandby()
+			upstream := host
+			if isCascading {
+				host = (&testFleet{T: t, server: upstream}).startStandby()
+			}
+			proxy := f.listBehindProxy(host)
+			f.startOrigin()
+			target := f.connector.standbyPolicy.Load().listAddresses()[1]
+			f.waitUntilPromotable(target)
+			f.withdrawStandby(target)
+			proxy.disconnectTarget()
+			if isCascading {
+				f.promoteStandby(upstream)
+			} else {
+				f.requireNoError(host.Stop("fast"))
+			}
+			f.waitUntilListed(0)
+			f.expectProgressFor(missingStandbyDelay)
+		})
+	}
+}
+
+// In each case, the unlisted standby's sender outlasts the host's connection to it, so it is no host's.
+func TestUnlistedStandbyIsAwaitedOnceItsHostHasAnotherUpstream(t *testing.T) {
+	t.Parallel()
+	for name, moveHost := range map[string]func(f *testFleet, host, second *postgrestest.Server){
+		"under another name": func(f *testFleet, host, _ *postgrestest.Server) { f.attachStandby(host, f.server, "renamed") },
+		"behind another host": func(f *testFleet, host, second *postgrestest.Server) {
+			f.attachStandby(host, second, defaultStandbyName)
+		},
+		"with another host behind it": func(f *testFleet, host, second *postgrestest.Server) {
+			f.attachStandby(second, host, defaultStandbyName)
+			f.waitUntilListed(1)
+			f.attachStandby(host, f.server, defaultStandbyName)
+		},
+		"while another host is stopped": func(f *testFleet, host, second *postgrestest.Server) {
+			f.withdrawStandby(formatHostTarget(second))
+			f.requireNoError(second.Stop("fast"))
+			f.waitUntilListed(1)
+			f.attachStandby(host, f.server, defaultStandbyName)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, productsSchema, priceTable)
+			unlisted, second := f.startStandby(), f.startStandby()
+			host := (&testFleet{T: t, server: unlisted}).startStandby()
+			f.listServers(f.server, second, host)
+			moveHost(f, host, second)
+			f.waitUntil("the host has left the unlisted standby", func() bool {
+				return f.executeAt(host, "SELECT count(*) FROM pg_stat_wal_receiver WHERE flushed_lsn > '0/0' AND sender_host <> '"+getSocketDirectory(unlisted)+"'") == "1"
+			})
+			f.expectProgressFor(missingStandbyDelay)
+			f.promoteStandby(unlisted)
+			f.expectLastingRefusal()
+		})
+	}
+}
+
+func TestMaintenanceOfHostsOfOneNameNeedsNoOtherWithdrawal(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	hosts := []*postgrestest.Server{f.startStandby(), f.startStandby(), f.startStandby()}
+	f.listServers(f.server, hosts[0], hosts[1], hosts[2])
+	defer f.startProofs()()
+	for _, stopped := range [][]*postgrestest.Server{hosts[:1], hosts[1:], hosts[:2]} {
+		for _, host := range stopped {
+			f.withdrawStandby(formatHostTarget(host))
+			f.requireNoError(host.Stop("fast"))
+		}
+		for _, host := range stopped {
+			f.requireNoError(host.Resume())
+		}
+		for _, host := range stopped {
+			f.waitUntilPromotable(formatHostTarget(host))
+		}
+	}
+	f.attachStandby(hosts[0], hosts[1], defaultStandbyName)
+	f.waitUntilListed(2)
+	f.attachStandby(hosts[2], f.server, "renamed")
+	f.expectProgressFor(missingStandbyDelay)
+	f.attachStandby(hosts[0], f.server, defaultStandbyName)
+	f.waitUntilListed(3)
+	f.waitUntilPromotable(formatHostTarget(hosts[0]))
+	if unlisted := f.listUnlisted(defaultStandbyName); len(unlisted) > 0 {
+		t.Errorf("the unlisted standbys are %q, expected none", unlisted)
+	}
+}

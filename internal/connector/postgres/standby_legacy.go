@@ -1,0 +1,62 @@
+package postgres
+
+import (
+	"slices"
+
+	"example.com/lodestar/internal/format/wire"
+)
+
+// anyReceiverID stands for the WAL receiver of a withdrawn host, which format 5 lacks.
+const anyReceiverID = -1
+
+// decodeNamedStandbys reads the set in format 5 of the lineage, which counted the standbys of each name.
+// The standbys of a name that the hosts of url did not account for become unlisted ones.
+func decodeNamedStandbys(c *wire.Codec, set *standbySet) {
+	type namedStandbys struct {
+		name      string
+		count     int
+		senderIDs []int64
+	}
+	var members []namedStandbys
+	codeTimelineFloor(c, &set.timeline)
+	wire.Slice(c, new([]string), wire.String)
+	wire.Slice(c, &members, func(c *wire.Codec, member *namedStandbys) {
+		wire.String(c, &member.name)
+		wire.Int(c, &member.count)
+		wire.Slice(c, &member.senderIDs, wire.Int)
+		wire.Slice(c, new([]string), wire.String)
+	})
+	hostCounts := map[string]int{}
+	wire.Slice(c, &set.hosts, func(c *wire.Codec, host *listedHost) {
+		var name string
+		var isPromotable bool
+		wire.String(c, &host.address)
+		wire.String(c, &name)
+		wire.Bool(c, &isPromotable)
+		wire.Slice(c, new([]int64), wire.Int)
+		wire.Int(c, &host.startUnixMicro)
+		switch host.aliveUnixMicro = host.startUnixMicro; {
+		case isPromotable:
+			host.serverID, host.timeline = host.startUnixMicro, set.timeline.timeline
+			hostCounts[name]++
+		case name == "":
+			host.role = rolePrimary
+		default:
+			host.role, host.receiverID = roleWithdrawn, anyReceiverID
+		}
+	})
+	wire.Slice(c, &set.slots, codePhysicalSlot)
+	for _, member := range members {
+		if member.count > 0 && member.count <= hostCounts[member.name] {
+			continue
+		}
+		// A standby without a sender gets a small ID, which no sender has.
+		senderIDs := slices.Clone(member.senderIDs)
+		for len(senderIDs) < member.count {
+			senderIDs = append(senderIDs, int64(len(senderIDs)+1))
+		}
+		for _, id := range senderIDs {
+			set.unlisted = append(set.unlisted, unlistedStandby{name: member.name, senderID: id, isWithdrawn: member.count == 0})
+		}
+	}
+}

@@ -1,0 +1,6 @@
+//go:build race
+
+package testsize
+
+// IsRaceEnabled reports whether the race detector is compiled in.
+const IsRaceEnabled = true
