@@ -368,6 +368,7 @@
 | [certs-issue-during-rotation.md](defects/security/certs-issue-during-rotation.md) | Step 1 of a CA rotation cut off machines with their own keys |
 | [connection-admission.md](defects/security/connection-admission.md) | Idle connections locked out clients and writes |
 | [credentials-with-invalid-file.md](defects/security/credentials-with-invalid-file.md) | A removed credential kept working while the credentials file was invalid |
+| [credentials-with-missing-file.md](defects/security/credentials-with-missing-file.md) | A removed credential kept working while the credentials file was missing |
 | [silent-handshake-order.md](defects/security/silent-handshake-order.md) | A silent handshake outlasted a younger one |
 | [tls-buffers-locked-out-clients.md](defects/security/tls-buffers-locked-out-clients.md) | The TLS buffers of a busy pool locked out new clients |
 

@@ -203,7 +203,7 @@ groups:
         expr: increase(lodestar_credential_reload_errors_total[15m]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} could not load its changed certificates or credentials, and keeps the previous ones."
+          summary: "{{ $labels.instance }} could not load its changed certificates or credentials, and after a minute accepts only the credentials that its file shows."
       - alert: LodestarAuthenticationFailures
         expr: sum by (role, region) (rate(lodestar_auth_failures_total[5m])) > 1
         for: 10m

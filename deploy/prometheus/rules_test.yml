@@ -374,7 +374,7 @@ tests:
         eval_time: 4m
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
-            exp_annotations: {summary: "a could not load its changed certificates or credentials, and keeps the previous ones."}
+            exp_annotations: {summary: "a could not load its changed certificates or credentials, and after a minute accepts only the credentials that its file shows."}
       - {alertname: LodestarCredentialReloadFailing, eval_time: 25m}
 
   - name: failures add up across nodes

@@ -26,7 +26,7 @@ import (
 // reloadInterval is the period at which the files of a role's directory are compared.
 const reloadInterval = time.Second
 
-// maxCopyDuration is how long an invalid credentials file is taken for a copy in progress.
+// maxCopyDuration is how long an invalid, missing or unreadable credentials file is taken for a copy in progress.
 const maxCopyDuration = time.Minute
 
 // Credentials follows the certificates and client credentials in a role's directory.
@@ -43,7 +43,7 @@ type Credentials struct {
 	loadedDigest xxh3.Uint128
 	// validCredentials is the last valid content of auth.FileName.
 	validCredentials []auth.Credential
-	// invalidLoadCount is the number of loads that found invalid content in auth.FileName since then.
+	// invalidLoadCount is the number of loads of auth.FileName that have failed since then.
 	invalidLoadCount int
 }
 
@@ -91,7 +91,7 @@ func (c *Credentials) Watch(ctx context.Context) {
 		c.reloadErrorCount.Add(1)
 		if digest != loggedDigest {
 			loggedDigest = digest
-			c.logger.Error("cannot load certificates or credentials; the previous ones stay in force, except credentials that the file omits for a minute", "error", err)
+			c.logger.Error("cannot load certificates or credentials; the previous ones stay in force, except credentials that the file does not show for a minute", "error", err)
 		}
 	}
 }
@@ -120,30 +120,37 @@ func (c *Credentials) loadFiles(digest xxh3.Uint128) error {
 	return err
 }
 
-// loadCredentialFile applies a valid file. An invalid one grants nothing new, and after
-// maxCopyDuration it revokes the credentials whose digests are absent from its text.
-// A file that cannot be read shows no removal, and changes nothing.
+// loadCredentialFile applies a valid file. Any other grants nothing new, and after maxCopyDuration it
+// revokes the credentials whose digests are absent from its text. A missing or unreadable file has no text.
 func (c *Credentials) loadCredentialFile() error {
 	path := filepath.Join(c.directory, auth.FileName)
 	content, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	credentials, err := auth.DecodeCredentials(content)
-	if err == nil && len(credentials) == 0 {
-		err = errors.New("it has no credential, expected at least one: see lodestar credentials add")
-	}
 	if err == nil {
-		c.validCredentials, c.invalidLoadCount = credentials, 0
-		c.Authenticator.SetCredentials(credentials)
-		return nil
+		if err = c.applyCredentials(content); err == nil {
+			return nil
+		}
+		err = fmt.Errorf("%s: %w", path, err)
 	}
 	if c.invalidLoadCount++; c.invalidLoadCount >= int(maxCopyDuration/reloadInterval) {
 		c.Authenticator.SetCredentials(slices.DeleteFunc(slices.Clone(c.validCredentials), func(credential auth.Credential) bool {
 			return !bytes.Contains(content, []byte(credential.Digest))
 		}))
 	}
-	return fmt.Errorf("%s: %w", path, err)
+	return err
+}
+
+// applyCredentials changes nothing if content is invalid.
+func (c *Credentials) applyCredentials(content []byte) error {
+	credentials, err := auth.DecodeCredentials(content)
+	if err != nil {
+		return err
+	}
+	if len(credentials) == 0 {
+		return errors.New("it has no credential, expected at least one: see lodestar credentials add")
+	}
+	c.validCredentials, c.invalidLoadCount = credentials, 0
+	c.Authenticator.SetCredentials(credentials)
+	return nil
 }
 
 func (c *Credentials) registerMetrics(registerer prometheus.Registerer) {

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -25,7 +26,7 @@ func TestInvalidFileRevokesOnlyRemovedCredentials(t *testing.T) {
 		}
 		return string(content)
 	}
-	const missingFile = "missing"
+	const missingFile, unreadableFile = "missing", "unreadable"
 	synctest.Test(t, func(t *testing.T) {
 		c := &Credentials{Authenticator: auth.NewAuthenticator(auth.AccessNone), role: pki.RoleCache, directory: t.TempDir(), logger: slog.New(slog.DiscardHandler)}
 		path := filepath.Join(c.directory, auth.FileName)
@@ -39,15 +40,24 @@ func TestInvalidFileRevokesOnlyRemovedCredentials(t *testing.T) {
 			{"copy in progress", "{", 50 * time.Second, "ab"},
 			{"syntax error", encodeUsers("a", "b", "c") + ",", 5 * time.Minute, "ab"},
 			{"valid with a BOM", "\ufeff" + encodeUsers("a", "b", "c"), 2 * time.Second, "abc"},
-			{"missing", missingFile, 5 * time.Minute, "abc"},
+			{"missing during a copy", missingFile, 50 * time.Second, "abc"},
+			{"missing", missingFile, 11 * time.Second, ""},
+			{"present again", encodeUsers("a", "b", "c"), 2 * time.Second, "abc"},
+			{"invalid, before it is unreadable", "{", 30 * time.Second, "abc"},
+			{"unreadable for the rest of the minute", unreadableFile, 31 * time.Second, ""},
+			{"readable again", encodeUsers("a", "b", "c"), 2 * time.Second, "abc"},
 			{"removal with a syntax error", encodeUsers("a", "c") + ",", 61 * time.Second, "ac"},
-			{"missing after the removal", missingFile, 5 * time.Minute, "ac"},
+			{"missing after the removal", missingFile, 2 * time.Second, ""},
 			{"removal of all", encodeUsers(), 2 * time.Second, ""},
 			{"valid again", encodeUsers("b"), 2 * time.Second, "b"},
 		} {
-			err := os.WriteFile(path, []byte(step.content), 0o600)
-			if step.content == missingFile {
-				err = os.Remove(path)
+			err := os.RemoveAll(path)
+			switch step.content {
+			case missingFile:
+			case unreadableFile: // No mode keeps root from reading a file.
+				err = errors.Join(err, os.Mkdir(path, 0o700))
+			default:
+				err = errors.Join(err, os.WriteFile(path, []byte(step.content), 0o600))
 			}
 			if err != nil {
 				t.Fatal(err)

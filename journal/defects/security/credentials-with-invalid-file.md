@@ -6,5 +6,5 @@
 - **Fix:** a BOM is ignored. Once the file has been invalid for a minute, which outlasts a copy, a credential works only while its digest is in the file's text. An invalid file grants nothing new.
 - **Test:** `TestInvalidFileRevokesOnlyRemovedCredentials`, which failed without the fix.
 - **Failed attempts:** rejecting every credential after that minute. One stray comma, or a wrong file owner, then locked every client out of the fleet.
-- **Cost:** a file that stays truncated locks out the users after the cut. A removed credential works during that minute, and while the file is missing or unreadable:
-  the process has then not been told of any removal, as on a machine that was left out of the distribution. The reload errors have an alert.
+- **Cost:** a file that stays truncated locks out the users after the cut. A removed credential works during that minute. The reload errors have an alert.
+  A missing or unreadable file was [exempt at first](credentials-with-missing-file.md).
