@@ -191,11 +191,18 @@ func (c *Cluster) startAPIServer(ctx context.Context) error {
 }
 
 func (c *Cluster) startControllers(context.Context) error {
-	common := []string{"--kubeconfig=" + c.getPath("kubeconfig"), "--secure-port=0", "--leader-elect=false", "--kube-api-qps=500", "--kube-api-burst=1000"}
+	// Every node reaches every volume, so a pod waits for its claim on its node (attachClaim). The scheduler's own
+	// wait can miss the binding, and then lasts five minutes: https://github.com/kubernetes/kubernetes/issues/93552.
+	schedulerConfig := fmt.Sprintf(`{"apiVersion": "kubescheduler.config.k8s.io/v1", "kind": "KubeSchedulerConfiguration",
+		"clientConnection": {"kubeconfig": %q, "qps": 500, "burst": 1000}, "leaderElection": {"leaderElect": false},
+		"profiles": [{"plugins": {"multiPoint": {"disabled": [
+			{"name": "VolumeBinding"}, {"name": "VolumeZone"}, {"name": "VolumeRestrictions"}, {"name": "NodeVolumeLimits"}]}}}]}`, c.getPath("kubeconfig"))
 	return errors.Join(
-		c.startProgram("kube-scheduler", common...),
-		c.startProgram("kube-controller-manager", append(common, "--root-ca-file="+c.getPath("tls", "apiserver.crt"), "--controllers=*,-node-lifecycle-controller",
-			"--flex-volume-plugin-dir="+c.getPath("plugins"), "--pvclaimbinder-sync-period=1s", "--horizontal-pod-autoscaler-sync-period=1s")...),
+		os.WriteFile(c.getPath("scheduler.json"), []byte(schedulerConfig), 0o600),
+		c.startProgram("kube-scheduler", "--config="+c.getPath("scheduler.json"), "--secure-port=0"),
+		c.startProgram("kube-controller-manager", "--kubeconfig="+c.getPath("kubeconfig"), "--secure-port=0", "--leader-elect=false", "--kube-api-qps=500", "--kube-api-burst=1000",
+			"--root-ca-file="+c.getPath("tls", "apiserver.crt"), "--controllers=*,-node-lifecycle-controller",
+			"--flex-volume-plugin-dir="+c.getPath("plugins"), "--pvclaimbinder-sync-period=1s", "--horizontal-pod-autoscaler-sync-period=1s"),
 	)
 }
 

@@ -86,6 +86,7 @@ type claim struct {
 	metadata `json:"metadata"`
 	Spec     struct {
 		AccessModes []string
+		VolumeName  string
 		Resources   struct{ Requests object }
 	}
 }

@@ -56,8 +56,8 @@ func (w *podWorker) syncVolumes() error {
 
 func (w *podWorker) attachClaim(name string) (*mountedVolume, error) {
 	bound, isFound := w.cluster.claims.findObject(w.pod.Namespace, name)
-	if !isFound {
-		return nil, fmt.Errorf("claim %s: %w", name, errNotFound)
+	if !isFound || bound.Spec.VolumeName == "" {
+		return nil, fmt.Errorf("the volume of claim %s: %w", name, errNotFound)
 	}
 	mounted := &mountedVolume{directory: w.cluster.getPath("volumes", bound.UID)}
 	if group := w.pod.Spec.SecurityContext.FSGroup; group != 0 {
