@@ -67,6 +67,8 @@ func (s *session) adoptSlot(maxConfirmed pglogrepl.LSN) error {
 type slotReaper struct {
 	// samples holds what the session has confirmed, oldest first.
 	samples []confirmedSample
+	// horizonTakenAt is that of the session's commitHorizon at the previous call, which each healthy replica has reached since.
+	horizonTakenAt time.Time
 }
 
 type confirmedSample struct {
@@ -82,12 +84,21 @@ func (r *slotReaper) takeThreshold(now time.Time, confirmed cdc.Sequence, maxLag
 	return threshold
 }
 
+// takeHorizonThreshold is takeThreshold for maxSlotLag, plus the time for which the commitHorizon holds back the slots of all replicas.
+func (r *slotReaper) takeHorizonThreshold(now time.Time, confirmed cdc.Sequence, horizon horizonSample) (threshold cdc.Sequence) {
+	if !r.horizonTakenAt.IsZero() {
+		threshold = r.takeThreshold(now, confirmed, maxSlotLag+now.Sub(r.horizonTakenAt))
+	}
+	r.horizonTakenAt = horizon.takenAt
+	return threshold
+}
+
 // reapSlots is called regularly with the current session, which may be nil.
 func (c *connector) reapSlots(ctx context.Context, conn *pgconn.PgConn, s *session, reaper *slotReaper) {
 	if s == nil {
 		return
 	}
-	if threshold := reaper.takeThreshold(time.Now(), s.core.History.GetConfirmedSequence(), maxSlotLag); threshold != 0 {
+	if threshold := reaper.takeHorizonThreshold(time.Now(), s.core.History.GetConfirmedSequence(), s.horizon.getReached()); threshold != 0 {
 		if err := c.dropLaggingSlots(ctx, conn, threshold); err != nil && ctx.Err() == nil {
 			c.logger.Warn("cannot drop the replication slots of the replicas that lag", "error", err)
 		}

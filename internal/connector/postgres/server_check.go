@@ -18,7 +18,6 @@ const walLimitStatement = "ALTER SYSTEM SET max_slot_wal_keep_size = '10GB'"
 const serverQuery = `
 SELECT current_setting('wal_level') AS walLevel, current_setting('server_encoding') AS encoding,
 	quote_ident(current_user) AS role, quote_ident(session_user) AS loginRole,
-	current_setting('synchronous_standby_names') AS standbyNames, ` + anyStandbyCondition + ` AS acceptsAnyStandby,
 	current_setting('max_wal_senders') <> '0' AS hasWALSenders, current_setting('max_slot_wal_keep_size') <> '-1' AS hasWALLimit,
 	(SELECT source IN ('client', 'user', 'database user') FROM pg_settings WHERE name = 'default_transaction_read_only') AS overridesReadOnly,
 	(SELECT plugin IS DISTINCT FROM 'pgoutput' OR database IS DISTINCT FROM current_database() FROM pg_replication_slots WHERE slot_name = $1) AS isSlotForeign,
@@ -30,15 +29,15 @@ SELECT current_setting('wal_level') AS walLevel, current_setting('server_encodin
 			OR proname IN ('pg_create_logical_replication_slot', 'pg_terminate_backend', 'lo_from_bytea', 'lo_get', 'lo_put', 'pg_control_system', 'pg_control_checkpoint', 'pg_control_recovery'))) AS forbiddenFunctions`
 
 type serverFacts struct {
-	WALLevel, Encoding, StandbyNames string
+	WALLevel, Encoding string
 	// Role needs the privileges, and LoginRole has the settings and needs REPLICATION. They differ under ALTER ROLE ... SET role.
 	Role, LoginRole string
 	// ReplicationRole, unless empty, is the role through which a managed service allows replication.
-	ReplicationRole                                     string
-	AcceptsAnyStandby, OverridesReadOnly, IsSlotForeign bool
-	HasWALSenders, HasWALLimit                          bool
-	OtherSlotCount, MaxSlotCount                        int
-	ForbiddenFunctions                                  []string
+	ReplicationRole                  string
+	OverridesReadOnly, IsSlotForeign bool
+	HasWALSenders, HasWALLimit       bool
+	OtherSlotCount, MaxSlotCount     int
+	ForbiddenFunctions               []string
 }
 
 func getMajorVersion(conn *pgconn.PgConn) (version int) {
@@ -66,8 +65,6 @@ func checkServer(ctx context.Context, conn *pgconn.PgConn, slot string) (server 
 		"wal_level is %s, expected logical: run ALTER SYSTEM SET wal_level = logical, and restart the server", server.WALLevel)
 	problems.Require(server.HasWALSenders, "", "max_wal_senders is 0: run ALTER SYSTEM SET max_wal_senders = 10, and restart the server")
 	problems.Require(server.Encoding == "UTF8", "", "the database's encoding is %s, expected UTF8", server.Encoding)
-	problems.Require(!server.AcceptsAnyStandby, "",
-		"synchronous_standby_names is %q, expected names without *, which would count Lodestar as a standby", server.StandbyNames)
 	problems.Require(!server.OverridesReadOnly, "",
 		"the URL or role %s sets default_transaction_read_only, which would hide a switchover, expected the database's setting", server.LoginRole)
 	problems.Require(server.OtherSlotCount < server.MaxSlotCount, "", "all max_replication_slots are in use, expected one to be free")

@@ -44,6 +44,7 @@ type session struct {
 	standbys   *standbyMonitor
 	senders    *senderReader
 	slotCopies slotCopies
+	horizon    commitHorizon
 	// These belong to the applier. overdueLSN, unless 0, is a position that a standby has lacked for maxStandbyHold.
 	hasContinuity bool
 	overdueLSN    pglogrepl.LSN

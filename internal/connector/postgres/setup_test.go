@@ -102,19 +102,6 @@ func TestGeneratedColumnsAreNotInTheValue(t *testing.T) {
 	f.expectGapCount(1) // The new column rewrites the table.
 }
 
-// The real standby confirms the markers, so nothing else would end the session.
-func TestOriginDisconnectsOnceItWouldCountAsAStandby(t *testing.T) {
-	f := startFleet(t, productsSchema, priceTable)
-	standby, err := f.server.StartStandby()
-	f.requireNoError(err)
-	t.Cleanup(func() { f.requireNoError(standby.Close()) })
-	f.execute("ALTER SYSTEM SET synchronous_standby_names = 'ANY 1 (*)'")
-	f.execute("SELECT pg_reload_conf()")
-	f.waitUntil("the origin names the cause", func() bool {
-		return strings.Contains(fmt.Sprint(f.backend.CheckAvailable()), "expected names without *")
-	})
-}
-
 func TestRoleWithOnlyTheSetUpPrivileges(t *testing.T) {
 	f := newFleet(t, productsSchema+"; CREATE ROLE reader LOGIN PASSWORD 'a secret'")
 	f.requireNoError(os.WriteFile(filepath.Join(f.server.GetDataDirectory(), "pg_hba.conf"), []byte("local all reader scram-sha-256\nlocal all all trust\n"), 0o600))

@@ -53,6 +53,8 @@ type stream struct {
 	buffer *streamBuffer
 	// receiveCount rises before and after each wait for a message, so it is odd during one.
 	receiveCount atomic.Uint64
+	// reportedLSN is the last flush position that was sent.
+	reportedLSN atomic.Uint64
 	// Receive sets decodeErr, and the transaction that was then being decoded, if any.
 	decodeErr   error
 	interrupted *transaction
@@ -253,17 +255,26 @@ func (s *stream) sendFeedback(ctx context.Context, getConfirmedLSN func() pglogr
 	return nil
 }
 
-// sendStatus sends a Standby Status Update that asks for a reply. It writes to the
+// sendStatus confirms what the commitHorizon allows of confirmed, and asks for a reply. It writes to the
 // socket, because pgconn is not safe for use beside the goroutine that receives.
+//
+// The last update has no flush position. PostgreSQL then selects the stream as no synchronous standby, so it displaces no real one.
 func (s *stream) sendStatus(confirmed pglogrepl.LSN) error {
+	confirmed = min(confirmed, s.session.horizon.getReached().lsn)
+	var messages []byte
+	if s.reportedLSN.Swap(uint64(confirmed)) != uint64(confirmed) {
+		messages = appendStatusUpdate(messages, confirmed, confirmed, 0)
+	}
+	_, err := s.conn.Conn().Write(appendStatusUpdate(messages, confirmed, 0, 1))
+	return err
+}
+
+// appendStatusUpdate appends a Standby Status Update whose written and applied positions are applied.
+func appendStatusUpdate(messages []byte, applied, flushed pglogrepl.LSN, replyRequest byte) []byte {
 	update := []byte{pglogrepl.StandbyStatusUpdateByteID}
-	// The written, flushed and applied positions, and a time of 0 for none.
-	for _, field := range []pglogrepl.LSN{confirmed, confirmed, confirmed, 0} {
+	for _, field := range []pglogrepl.LSN{applied, flushed, applied, 0} { // A time of 0 is none.
 		update = binary.BigEndian.AppendUint64(update, uint64(field))
 	}
-	message, err := (&pgproto3.CopyData{Data: append(update, 1)}).Encode(nil)
-	if err == nil {
-		_, err = s.conn.Conn().Write(message)
-	}
-	return err
+	messages, _ = (&pgproto3.CopyData{Data: append(update, replyRequest)}).Encode(messages) // It fails only above 1 GB.
+	return messages
 }
