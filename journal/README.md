@@ -177,6 +177,7 @@
 | File | Subject |
 | --- | --- |
 | [empty-replaced-log-host.md](defects/log/empty-replaced-log-host.md) | An empty replaced log host let an old disk prove a stale head |
+| [forgotten-vote-elects-two-leaders.md](defects/log/forgotten-vote-elects-two-leaders.md) | One rolled-back log disk gave two leaders |
 | [full-log-disk.md](defects/log/full-log-disk.md) | Log replicas with full disks never started again |
 | [handover-with-slow-log-disks.md](defects/log/handover-with-slow-log-disks.md) | With two slow disks, the leader gave up a working leadership |
 | [joins-forgotten-by-a-new-leader.md](defects/log/joins-forgotten-by-a-new-leader.md) | A region stayed unbalanced after a change of leader |

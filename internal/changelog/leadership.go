@@ -38,6 +38,8 @@ type leadership struct {
 	proposedHead keyspace.Index
 	// membershipIndex is at or past the last membership change that was proposed.
 	membershipIndex uint64
+	// confirmations is indexed by rank, and nil until the leader serves.
+	confirmations []pendingConfirmation
 	// nextTransferAt outlives the rest, which a failed transfer resets.
 	nextTransferAt clock.Instant
 }
@@ -55,6 +57,7 @@ func (r *raftDriver) updateLeadership() {
 	}
 	if term != 0 && !r.isServingLeader() && r.storage.Applied.Index >= r.leadership.barrierIndex {
 		r.leadership.proposedHead = r.storage.Applied.Head
+		r.leadership.confirmations = make([]pendingConfirmation, len(r.options.Replicas))
 		r.startController()
 	}
 	if wasServing != r.isServingLeader() {

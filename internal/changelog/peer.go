@@ -46,7 +46,7 @@ type peer struct {
 func (r *raftDriver) newPeer(rank int) *peer {
 	p := &peer{rank: rank}
 	ignoreMessage := func(wire.Message) {}
-	p.controlLink = rpc.NewLink(r.env, r.options.Replicas[rank], rpc.LinkCallbacks{OnMessage: ignoreMessage, OnConnect: r.broadcastStatus})
+	p.controlLink = rpc.NewLink(r.env, r.options.Replicas[rank], rpc.LinkCallbacks{OnMessage: ignoreMessage, OnConnect: r.handlePeerConnect})
 	p.entryLink = rpc.NewLink(r.env, r.options.Replicas[rank], rpc.LinkCallbacks{OnMessage: ignoreMessage, OnDisconnect: func() {
 		if r.recovery.isVerified() {
 			r.node.ReportUnreachable(uint64(r.storage.Applied.GetMember(rank).ID))
@@ -96,6 +96,8 @@ func (r *raftDriver) sendRaftMessage(message *raftpb.Message) {
 		link = p.entryLink
 	case raftpb.MsgHeartbeat:
 		r.addAcknowledgedPosition(message)
+	case raftpb.MsgVote:
+		addVoteNonce(message, p)
 	default:
 	}
 	var err error
@@ -129,7 +131,7 @@ func (r *raftDriver) broadcastStatus() {
 		SpareHostPort: r.getSpareHostPort(), RequiredRanks: uint64(r.getRequiredRanks()),
 		WitnessOffer: r.witness.offer, IsStopped: r.stop != nil, StopID: r.getStopID(), Witnessed: r.witness.WitnessedStop,
 		DirectoryLockID: r.options.DirectoryLockID, EndedStopID: r.recovery.endedStopID,
-		Incarnations: r.incarnations.known, UnsavedRanks: uint64(r.getUnsavedRanks()),
+		Incarnations: r.incarnations.known, UnsavedRanks: uint64(r.getUnsavedRanks()), VoteNonce: r.getVoteNonce(),
 	}
 	for _, p := range r.peers {
 		status.IsAwaitingWitness = r.isAwaitingWitness(p.rank)
@@ -176,7 +178,7 @@ func (r *raftDriver) handleStatus(conn rpc.Conn, status *wire.ReplicaStatus) err
 		r.suspectLeader(p.rank)
 	}
 	if !status.IsVerified && r.isServingLeader() && r.isFormerProcessFenced(p) {
-		r.confirmLeadership(p, status.RunID)
+		r.requestConfirmation(p)
 	}
 	r.updateWitness(p)
 	r.verifyByWitness(p)

@@ -30,6 +30,7 @@ type raftDriver struct {
 	node *raft.RawNode
 	// peers holds the other replicas, by ascending rank.
 	peers            []*peer
+	peerConnectCount uint64
 	isFlushScheduled bool
 	// buffer is scratch space for one outgoing message.
 	buffer []byte

@@ -73,6 +73,7 @@ func (r *raftDriver) flush() {
 		r.trackPromotion()
 		r.observeLeader()
 		r.updateLeadership()
+		r.sendConfirmations()
 		r.removeSurplusMember()
 		r.advanceRecovery()
 		r.heads.answerQueries()
@@ -186,6 +187,10 @@ func (r *raftDriver) handleRaftMessage(conn rpc.Conn, envelope *wire.RaftMessage
 		r.addSelfToSnapshot(message.GetSnapshot())
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if !r.canVoteFor(message) {
+			return nil
+		}
+		// A request of an earlier release has neither incarnations nor a nonce.
+		if message.GetType() == raftpb.MsgVote && len(envelope.Incarnations) > 0 && r.isOutdatedVoteRequest(message) {
 			return nil
 		}
 	case raftpb.MsgReadIndex:

@@ -18,7 +18,7 @@ type recoveryPhase uint8
 const (
 	// phaseUnverified takes no part in Raft: even an acknowledgement could give a deposed
 	// leader a quorum. The replica learns the highest term and log position that it could
-	// have promised, from every other replica, from a leader that has a quorum without it,
+	// have promised, from every other replica, from a leader that commits without it,
 	// or from the record of a stop that a witness confirms.
 	phaseUnverified recoveryPhase = iota
 	// phaseVerified follows leaders of that term or later. It does not campaign, and it
@@ -133,17 +133,6 @@ func (r *raftDriver) canVoteFor(request *raftpb.Message) bool {
 	}
 	required, isKnown := r.getRequiredPosition()
 	return isKnown && storage.LogPosition{Term: request.GetLogTerm(), Index: request.GetIndex()}.Compare(required) >= 0
-}
-
-// confirmLeadership runs a ReadIndex round for an unverified peer, which takes no part in it.
-func (r *raftDriver) confirmLeadership(p *peer, runID uint64) {
-	r.heads.awaitHead(func() {
-		if last := r.storage.GetLastPosition(); r.isServingLeader() {
-			sendIfWritable(p.controlLink, &wire.Confirmation{
-				RunID: runID, LogID: r.storage.LogID, PartitionCount: r.storage.PartitionCount, Term: last.Term, LastIndex: last.Index,
-			})
-		}
-	})
 }
 
 func (r *raftDriver) handleConfirmation(confirmation *wire.Confirmation) error {

@@ -90,6 +90,8 @@ type ReplicaStatus struct {
 	Incarnations []Incarnation
 	// UnsavedRanks has a bit for each of Incarnations that is not yet on the sender's disk.
 	UnsavedRanks uint64
+	// VoteNonce is repeated in a request for the sender's vote. It changes whenever the sender connects to a replica.
+	VoteNonce uint64
 }
 
 // WitnessedStop is the stop of another replica that a witness holds, or zero.
@@ -138,11 +140,12 @@ func (m *ReplicaStatus) Code(c *Codec) {
 		Bool(c, &m.IsAwaitingWitness)
 		Slice(c, &m.Incarnations, Int)
 		Int(c, &m.UnsavedRanks)
+		Int(c, &m.VoteNonce)
 	}
 }
 
-// Confirmation tells an unverified replica that the sender was the leader, with
-// a quorum, after the run with this RunID started.
+// Confirmation tells an unverified replica that the sender, as the leader, has committed
+// an entry that it appended after the run with this RunID started.
 type Confirmation struct {
 	RunID          uint64
 	LogID          keyspace.LogID
