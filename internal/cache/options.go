@@ -57,7 +57,7 @@ type Options struct {
 	Registerer      prometheus.Registerer
 	// Traffic, unless nil, records the reads of clients.
 	Traffic *traffic.Recorder
-	// OpenClientPort, unless nil, runs once, in a turn, before the node is first ready.
+	// OpenClientPort, unless nil, runs once, in a turn, before the node's first heartbeat.
 	OpenClientPort func()
 	// OnFatal reports an error after which the node cannot serve. It runs in a turn.
 	OnFatal func(error)

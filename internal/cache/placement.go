@@ -42,6 +42,9 @@ func (n *Node) sendHeartbeat() {
 			}
 		}
 	}
+	if n.log.IsSourceConnected() {
+		n.acceptClients()
+	}
 	n.log.SendHeartbeat(&heartbeat)
 	if m.unansweredHeartbeatCount++; hasMap || !n.log.IsSourceSupplyingHeads() {
 		m.unansweredHeartbeatCount = 0

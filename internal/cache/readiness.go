@@ -2,14 +2,13 @@ package cache
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/network/rpc"
 )
 
-// maxAcceptDelay bounds the time for which a starting node keeps its client port closed.
+// maxAcceptDelay bounds the time for which a node without a log keeps its client port closed.
 const maxAcceptDelay = 3 * time.Second
 
 // The reasons for which a node is not ready.
@@ -37,7 +36,7 @@ func (n *Node) CheckReady() error {
 		return errNoPlacement
 	case n.lease.Check() != nil:
 		return n.lease.Check()
-	case !n.isStarted || n.options.OpenClientPort != nil:
+	case !n.isStarted:
 		return errConnecting
 	case n.restorer.isAwaitingRestore():
 		return errRestoring
@@ -51,9 +50,6 @@ func (n *Node) updateReadiness() {
 	if !n.isStarted && n.membership.hasFollowed && n.lease.IsHeld() && !n.hasStartingLink() {
 		n.isStarted = true
 		n.startEarlyRequests()
-	}
-	if n.isStarted && n.options.OpenClientPort != nil && !n.hasUndialedLink() {
-		n.acceptClients()
 	}
 	err := n.CheckReady()
 	if err == nil && !n.isReady.Load() {
@@ -74,13 +70,8 @@ func (n *Node) hasStartingLink() bool {
 	return isStarting
 }
 
-// hasUndialedLink reports whether a read might have to wait for a link's first handshake.
-func (n *Node) hasUndialedLink() bool {
-	return slices.ContainsFunc(n.membership.peers, func(p *fill.Peer) bool { return p != nil && p.Link.IsFirstAttempt() })
-}
-
-// acceptClients opens the client port. Cluster clients return to a node as soon as it
-// answers, so until it can serve them, they are better off with a refused connection.
+// acceptClients opens the client port. That precedes the first heartbeat, after which the other nodes'
+// slot maps send clients here. Until the node has a log, its clients are better off with a refused connection.
 func (n *Node) acceptClients() {
 	if open := n.options.OpenClientPort; open != nil {
 		n.options.OpenClientPort = nil

@@ -10,7 +10,7 @@ import (
 	"example.com/lodestar/internal/keyspace"
 )
 
-func TestClientPortOpensOnceTheNodeCanServe(t *testing.T) {
+func TestClientPortOpensBeforeTheNodeIsListed(t *testing.T) {
 	for _, hasLog := range []bool{true, false} {
 		f := startFleetWithProduct(t, 2)
 		if !hasLog {
@@ -20,8 +20,9 @@ func TestClientPortOpensOnceTheNodeCanServe(t *testing.T) {
 		var delays []time.Duration
 		node.options.OpenClientPort = func() {
 			delays = append(delays, f.world.GetElapsed()-startedAt)
-			if node.isStarted != hasLog || node.IsReady() {
-				t.Errorf("isStarted = %v and IsReady = %v, expected %v and false", node.isStarted, node.IsReady(), hasLog)
+			// A replica sends its map in reply to the first heartbeat.
+			if node.GetPlacement() != nil || node.IsReady() {
+				t.Errorf("the map is %v and IsReady = %v, expected nil and false", node.GetPlacement(), node.IsReady())
 			}
 		}
 		f.run(2 * maxAcceptDelay)

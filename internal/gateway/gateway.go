@@ -88,18 +88,16 @@ func (g *Gateway) handleTick() {
 	for _, s := range g.shards {
 		s.writer.handleTick()
 	}
-	isServing := false
 	g.options.runFirstTurn(func(now clock.Instant) {
 		for _, s := range g.shards {
 			s.writer.relay.expireIdleSessions(now)
 		}
 		servedShare, err := g.checkServing()
+		if err == nil {
+			g.endStartup() // The port opens before a weight sends clients to it.
+		}
 		g.balancer.handleTick(now, servedShare, err)
-		isServing = err == nil
 	})
-	if isServing {
-		g.endStartup()
-	}
 }
 
 func (g *Gateway) startWrites(requests []*frontend.Request) {

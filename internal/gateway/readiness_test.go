@@ -16,3 +16,13 @@ func TestGatewayLeavesRotationOnlyForAFaultOfItsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestClientPortOpensBeforeTheFirstWeight(t *testing.T) {
+	f := newFixture(t)
+	var weights []uint16
+	f.gateway.options.OpenClientPort = func() { weights = append(weights, f.announced.Weight) }
+	f.world.Run(time.Second)
+	if len(weights) != 1 || weights[0] != 0 || f.announced.Weight == 0 {
+		t.Errorf("the port opened at the weights %v and the weight is %d, expected it to open once, before the weight rose from 0", weights, f.announced.Weight)
+	}
+}

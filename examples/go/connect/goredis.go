@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"syscall"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 )
@@ -17,11 +18,38 @@ func NewGoRedis(s Settings) redis.UniversalClient {
 			MaxRetries: -1, ReadTimeout: timeout, DialTimeout: timeout, DialerRetries: 1, Dialer: s.dialForGoRedis,
 		})
 	}
-	return redis.NewClusterClient(&redis.ClusterOptions{
+	client := redis.NewClusterClient(&redis.ClusterOptions{
 		Addrs: s.Addresses, Protocol: s.Protocol, Username: s.Username, Password: s.Password, TLSConfig: s.TLS,
 		MaxRetries: -1, MaxRedirects: -1, ReadTimeout: timeout, DialTimeout: timeout, DialerRetries: 1,
-		ClusterStateReloadInterval: refreshInterval, Dialer: s.dialForGoRedis,
+		Dialer: s.dialForGoRedis,
 	})
+	ctx, stopRefreshing := context.WithCancel(context.Background())
+	go refreshSlotMap(ctx, client)
+	return refreshingClient{client, stopRefreshing}
+}
+
+// refreshSlotMap replaces ClusterStateReloadInterval, which only a command checks. With that
+// option, a client that was idle while a node drained sends its next command to the stopped node.
+func refreshSlotMap(ctx context.Context, client *redis.ClusterClient) {
+	for ticks := time.Tick(refreshInterval); ; {
+		select {
+		case <-ticks:
+			client.ReloadState(ctx)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+type refreshingClient struct {
+	*redis.ClusterClient
+	stopRefreshing context.CancelFunc
+}
+
+// Close implements redis.UniversalClient.
+func (c refreshingClient) Close() error {
+	c.stopRefreshing()
+	return c.ClusterClient.Close()
 }
 
 // tlsConnWithSocket lets go-redis see that the node has closed an idle TLS connection.

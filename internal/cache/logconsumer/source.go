@@ -84,6 +84,9 @@ func (l *Consumer) GetSource() rpc.Address { return l.source.link.GetAddress() }
 // IsSourceSupplyingHeads reports whether that replica answers head queries.
 func (l *Consumer) IsSourceSupplyingHeads() bool { return l.isSupplyingHeads(l.source) }
 
+// IsSourceConnected reports whether SendHeartbeat would send.
+func (l *Consumer) IsSourceConnected() bool { return l.source.link.IsConnected() }
+
 // IsQuorumReachable reports whether most replicas answer pings.
 func (l *Consumer) IsQuorumReachable() bool {
 	reachableCount := 0

@@ -9,7 +9,7 @@ The PostgreSQL model has [its own entry](model-did-not-recover.md). Each changed
 | `databaseBudget`, its `newSession`, and `takeoverWaitsForAWindow` | The same, found by reading. The last was caught with only 340 reads against 240. | Unit tests of the permits catch them. The tests against the server's log remain. |
 | `takeoverEndsEarlierReaders` | The same, found by reading | Its test also checks that a labelled backend has ended. |
 | `TestPrometheusMonitorsAFleet` | 15 s without a late scrape, at 80% of the budget. It timed out once. | Alerts' delays are at most 3 s there. `promtool` tests the real ones. |
-| `TestRollingRestartFailsNoReadOfClusterClients` | go-redis refreshes its map after 2 s, and a node drains for 3 s. It failed once, on cores that it shared with the mutants; a late refresh is the inferred cause. | None. The stock clients have a stage of their own. |
+| `TestRollingRestartFailsNoReadOfClusterClients` | go-redis refreshes its map after 2 s, and a node drains for 3 s. It failed once, on cores that it shared with the mutants; a late refresh is the inferred cause. | None. The stock clients have a stage of their own. The cause was [in the product](../protocols/slot-map-named-a-closed-port.md). |
 | `TestSlowGroupPostponesWritesBeforeItsFirstDeadline` | 1.2 s of slack, found by reading | The trigger's sleep and the deadline are four times as long. |
 | `TestWriteThatATriggerMakesLargeIsAcknowledged` | Decoding 20 MB within 2 s, found by reading | A lower threshold makes a small transaction large, which the test now checks. |
 | `TestPartlyAppliedTransaction`, under the race detector | A wait of 40 s against a timeout of 120 s | The connector tests' timeout is 6 minutes there. |
