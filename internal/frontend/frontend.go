@@ -16,7 +16,7 @@ import (
 //
 // Each key is monotonic in real time (I5): an operation that starts after
 // another has completed returns no lower version. Concurrent operations complete
-// in any order, so a protocol with ordered replies must reconcile them.
+// in any order, so every protocol must reconcile the replies of a connection (Result.IsOvertaken).
 type Node interface {
 	// NewLocalReader returns a reader for one goroutine at a time. A reader holds
 	// about 64 KiB, so servers pool them instead of keeping one per connection.

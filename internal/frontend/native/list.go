@@ -17,7 +17,7 @@ import (
 //	size of the list's value, that value, frames of TypeResults
 //
 // A result's ID is the index of its child. The client reads by itself each child that has none,
-// so a server omits those for which it has no memory or room, or which another server may answer.
+// so a server omits those for which it has no memory or room, which are overtaken, or which another server may answer.
 
 // childDeadlineDivisor leaves a part of the timeout for the reply, so that a slow child fails only itself.
 const childDeadlineDivisor = 10
@@ -68,8 +68,11 @@ type bundleBuilder struct {
 func (s *submission) completeList(list frontend.Result) {
 	b := &bundleBuilder{memory: quota.Account{BufferLimit: s.memory.BufferLimit}, bundle: AppendBundleStart(nil, list.Value)}
 	defer b.memory.ReleaseAll()
+	var children []keyDigest
 	// The client finds an invalid list by itself.
 	if keys, err := keylist.Decode(list.Value, true); err == nil && b.memory.ReserveOptional(3*len(list.Value)+len(keys)*requestBytes) {
+		children = s.output.watchChildren(keys)
+		defer s.output.unwatchChildren(children)
 		options := s.Request
 		if options.MinVersion, options.ReadyAt = 0, s.listServer.ReadClock(); options.Deadline != 0 {
 			options.Deadline = options.Deadline.Add(-options.Deadline.Sub(options.ReceivedAt) / childDeadlineDivisor)
@@ -78,7 +81,7 @@ func (s *submission) completeList(list frontend.Result) {
 	}
 	b.encoder.finishFrame(b.bundle)
 	list.Value = b.bundle
-	s.deliverResult(&list)
+	s.deliverResult(&list, children)
 }
 
 // readLocalChildren returns the requests of the children that are no hits.

@@ -77,14 +77,12 @@ type output struct {
 	isDiscarded   bool
 	// submittedCount counts the requests that the node or dropped holds.
 	submittedCount int
-	// dropped holds the reads whose values did not fit in memory, and reloadCount counts those that the node holds again.
+	// dropped holds the reads whose values were overtaken or did not fit in memory. reloadCount counts those of the latter that the node holds again.
 	dropped     []*submission
 	reloadCount int
 	// dueAt is zero if nothing waits for a flush.
 	dueAt, flushedAt, hitsAddedAt time.Time
-	// concurrentVersions holds the versions that were queued since beginLookup.
-	concurrentVersions map[keyspace.Hash]keyspace.Version
-	isLookupRunning    bool
+	order                         replyOrder
 }
 
 func (o *output) enableEvidence() {
@@ -121,8 +119,9 @@ func (o *output) addFrame(frameType Type, body wire.Coder, now time.Time) {
 }
 
 // addCompletion queues the result of a submitted request, and takes over its reservation.
-// It returns false if it has dropped the value instead, and kept s for reloadValues.
-func (o *output) addCompletion(s *submission, result *frontend.Result) (hasEnded bool) {
+// It returns false if it has dropped the value instead, and kept s for reloadValues. children is nil unless the value is a bundle.
+func (o *output) addCompletion(s *submission, result *frontend.Result, children []keyDigest) (hasEnded bool) {
+	key := digestKey(s.Key)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.isDiscarded {
@@ -133,15 +132,22 @@ func (o *output) addCompletion(s *submission, result *frontend.Result) (hasEnded
 		o.reloadCount--
 		o.stream.Wake()
 	}
-	reservedBytes := s.reservedBytes
-	if s.memory != o.memory {
-		s.memory.Release(reservedBytes)
-		reservedBytes = requestBytes
-		o.memory.Overdraw(reservedBytes)
+	isRead := s.Operation == frontend.OperationRead
+	if isRead && o.order.repeats != nil {
+		defer o.endRepeat(s, key)
 	}
-	if size := max(0, maxEnvelopeBytes+len(result.Value)-reservedBytes); size == 0 || o.memory.ReserveRequest(size) {
-		reservedBytes += size
-	} else if s.Operation == frontend.OperationRead {
+	if isRead && o.order.isOvertaken(key, result) {
+		o.repeatRead(s, key, result)
+		return false
+	}
+	if s.memory != o.memory {
+		s.memory.Release(s.reservedBytes)
+		s.memory, s.reservedBytes = o.memory, requestBytes
+		o.memory.Overdraw(requestBytes)
+	}
+	if size := max(0, maxEnvelopeBytes+len(result.Value)-s.reservedBytes); size == 0 || o.memory.ReserveRequest(size) {
+		s.reservedBytes += size
+	} else if isRead {
 		s.missingBytes, o.dropped = size, append(o.dropped, s)
 		o.stream.Wake()
 		return false
@@ -151,21 +157,23 @@ func (o *output) addCompletion(s *submission, result *frontend.Result) (hasEnded
 	if !s.ReturnsState {
 		result.WrittenKind = 0 // A client before Version3 cannot decode it.
 	}
-	o.queueCompletion(s, result, reservedBytes)
+	if children != nil {
+		result.Value = o.orderBundle(result.Value, children)
+	}
+	if isRead || !o.holdAcknowledgement(s, key, result) {
+		o.queueCompletion(s, key, result)
+	}
 	return true
 }
 
 // queueCompletion requires o.mutex.
-func (o *output) queueCompletion(s *submission, result *frontend.Result, reservedBytes int) {
-	if o.isLookupRunning {
-		if o.concurrentVersions == nil {
-			o.concurrentVersions = make(map[keyspace.Hash]keyspace.Version)
-		}
-		hash := keyspace.HashKey(s.Key)
-		o.concurrentVersions[hash] = max(o.concurrentVersions[hash], result.Version)
+func (o *output) queueCompletion(s *submission, key keyDigest, result *frontend.Result) {
+	o.order.recordCompletion(key, result)
+	if s.Operation == frontend.OperationRead {
+		o.order.unwatchKey(key)
 	}
 	o.appendReply(s.id, result)
-	o.reservedBytes += reservedBytes
+	o.reservedBytes += s.reservedBytes
 	o.submittedCount--
 	if s.page != nil {
 		s.page.pendingCount--
@@ -225,37 +233,41 @@ func (o *output) endPage(ended *page, now time.Time) {
 	}
 }
 
-// beginSubmit precedes a Submit of count requests.
-func (o *output) beginSubmit(count int) {
+// beginSubmit precedes the first Submit of requests.
+func (o *output) beginSubmit(requests []*frontend.Request) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.submittedCount += count
+	o.submittedCount += len(requests)
+	for _, request := range requests {
+		if request.Operation == frontend.OperationRead {
+			o.order.watchKey(digestKey(request.Key))
+		}
+	}
 }
 
 // beginLookup precedes the ReadLocal call whose results addHits receives.
 func (o *output) beginLookup() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.isLookupRunning = true
+	o.order.isLookupRunning = true
 }
 
-// addHits queues each result that is not pending. A hit whose key has had a
-// higher version queued since beginLookup becomes pending instead, because the
-// connection must not go backwards (I5). current is nil outside a page.
+// addHits queues each result that is not pending. A hit that is overtaken
+// becomes pending instead. current is nil outside a page.
 func (o *output) addHits(reads []Request, results []frontend.Result, current *page, now time.Time) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	size := 0
 	for index := range results {
 		result := &results[index]
-		if o.concurrentVersions != nil && o.concurrentVersions[keyspace.HashKey(reads[index].Key)] > result.Version {
+		if o.order.table != nil && result.Status == frontend.StatusOK && !o.order.recordReply(digestKey(reads[index].Key), result) {
 			result.Status = frontend.StatusPending
 		}
 		if result.Status != frontend.StatusPending {
 			size += maxEnvelopeBytes + len(result.Value)
 		}
 	}
-	o.isLookupRunning, o.concurrentVersions = false, nil
+	o.order.endLookup()
 	if size == 0 {
 		return
 	}
@@ -319,5 +331,12 @@ func (o *output) discard() {
 	for _, s := range o.dropped {
 		s.memory.Release(s.reservedBytes)
 	}
-	o.buffer, o.reservedBytes, o.dropped, o.isDiscarded = nil, 0, nil, true
+	for _, queue := range o.order.repeats {
+		for _, entry := range queue {
+			if entry.acknowledgement != nil {
+				o.memory.Release(entry.submission.reservedBytes)
+			}
+		}
+	}
+	o.buffer, o.reservedBytes, o.dropped, o.order.repeats, o.isDiscarded = nil, 0, nil, nil, true
 }

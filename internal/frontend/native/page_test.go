@@ -15,10 +15,17 @@ import (
 )
 
 func connectPipe(t *testing.T, server *Server) *testClient {
+	return connectPipeAtVersion(t, server, Version2)
+}
+
+func connectPipeAtVersion(t *testing.T, server *Server, version Version) *testClient {
 	clientEnd, serverEnd := net.Pipe()
 	t.Cleanup(func() { _ = clientEnd.Close() })
-	go server.serveConn(t.Context(), serverEnd, Version2)
+	go server.serveConn(t.Context(), serverEnd, version)
 	client := &testClient{t: t, conn: clientEnd, frames: &ReplyReader{FrameReader: NewFrameReader(clientEnd, clientBufferBytes, wire.MaxFrameBytes)}}
+	if version >= Version3 {
+		requireNoError(t, client.frames.ReadMessage(TypeClock, new(ClockReading)))
+	}
 	requireNoError(t, client.frames.ReadMessage(TypeHello, new(Hello)))
 	return client
 }

@@ -28,12 +28,14 @@ func (o *output) takeReloads(now time.Time, readClock func() clock.Instant) (req
 	for hasQueuedFrames := o.buffer != nil; len(o.dropped) > 0; o.dropped[0], o.dropped = nil, o.dropped[1:] {
 		s, isSoleValue := o.dropped[0], o.reloadCount == 0 && !hasQueuedFrames
 		switch hasExpired := s.Deadline != 0 && readClock() >= s.Deadline; {
+		case s.missingBytes == 0: // It was overtaken.
+			s.ReadyAt, requests = readClock(), append(requests, &s.Request)
 		case !hasExpired && (o.memory.ReserveOptional(s.missingBytes) || isSoleValue && o.memory.Reserve(s.missingBytes)):
 			s.reservedBytes, s.ReadyAt = s.reservedBytes+s.missingBytes, readClock()
 			o.reloadCount++
 			requests = append(requests, &s.Request)
 		case hasExpired || isSoleValue:
-			o.queueCompletion(s, &quota.Refusal, s.reservedBytes)
+			o.queueCompletion(s, digestKey(s.Key), &quota.Refusal)
 		default:
 			if o.advanceDueTime(now) {
 				o.stream.Wake()

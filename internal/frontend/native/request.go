@@ -57,6 +57,7 @@ func (in *input) answerPrefix() {
 	}
 	in.output.beginLookup()
 	results := in.readLocal(lookup)
+	lookup.duplicates.ReconcileHits(lookup.keys[:], results)
 	for index := range results {
 		if !isAcceptable(&results[index], &reads[index]) {
 			results[index].Status = frontend.StatusPending
@@ -115,12 +116,12 @@ func (s *submission) complete(result frontend.Result) {
 	if s.listServer != nil && result.Status == frontend.StatusOK && result.Exists {
 		go s.completeList(result)
 	} else {
-		s.deliverResult(&result)
+		s.deliverResult(&result, nil)
 	}
 }
 
-func (s *submission) deliverResult(result *frontend.Result) {
-	if s.output.addCompletion(s, result) && s.Operation == frontend.OperationRead {
+func (s *submission) deliverResult(result *frontend.Result, children []keyDigest) {
+	if s.output.addCompletion(s, result, children) && s.Operation == frontend.OperationRead {
 		s.output, s.page, s.memory, s.Session, s.missingBytes, s.listServer = nil, nil, nil, nil, 0, nil
 		submissionPool.Put(s)
 	}
@@ -175,7 +176,7 @@ func (in *input) submit() {
 	if len(in.submissions) == 0 {
 		return
 	}
-	in.output.beginSubmit(len(in.submissions))
+	in.output.beginSubmit(in.submissions)
 	in.server.node.Submit(in.submissions...)
 	clear(in.submissions)
 	in.submissions = in.submissions[:0]

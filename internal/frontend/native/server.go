@@ -59,6 +59,8 @@ type lookup struct {
 	reader  frontend.LocalReader
 	keys    [maxBatchKeys][]byte
 	results [maxBatchKeys]frontend.Result
+
+	duplicates frontend.DuplicateIndex
 }
 
 // NewServer returns a server whose connections take their memory from limit.

@@ -240,7 +240,7 @@ func (p *pipeline) reconcileResult(o *operation) bool {
 	if o.result.Status != frontend.StatusOK {
 		return true
 	}
-	if o.earlier != nil && o.earlier.result.Version > o.result.Version {
+	if o.earlier != nil && o.result.IsOvertaken(o.earlier.result.Version) {
 		// A version above a fresh one is fresh. The earlier reply's own proof is for an earlier time.
 		isStale := o.result.IsStale
 		o.outcome = *o.earlier

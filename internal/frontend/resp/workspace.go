@@ -1,9 +1,6 @@
 package resp
 
 import (
-	"bytes"
-	"math/bits"
-
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
@@ -60,8 +57,7 @@ type localLookup struct {
 	// lastValueBytes is the size of the last value read, and predicts the next.
 	lastValueBytes int
 	results        [2 * batchKeyCount]frontend.Result
-	// positions is a hash table of indexes in results, plus one.
-	positions [16 * batchKeyCount]uint16
+	duplicates     frontend.DuplicateIndex
 }
 
 func (l *localLookup) reset(receivedAt clock.Instant, keys [][]byte) {
@@ -100,9 +96,7 @@ func (l *localLookup) readKeys() {
 		l.copiedBytes += len(l.results[index].Value)
 	}
 	l.lastValueBytes = len(l.results[l.count-1].Value)
-	if l.count > 1 {
-		l.reconcileDuplicates(keys[:l.count])
-	}
+	l.duplicates.ReconcileHits(keys, l.results[:l.count])
 }
 
 // expectsLargeValue reports whether peekResultInto may replace the next peekResult, and is likely to gain.
@@ -118,29 +112,4 @@ func (l *localLookup) peekResultInto(destination []byte) *frontend.Result {
 	l.readCount++
 	l.copiedBytes += len(result.Value)
 	return result
-}
-
-// reconcileDuplicates enforces I5 within one ReadLocal call, whose lookups are
-// concurrent: a repeated key never gets a lower version than it had before.
-func (l *localLookup) reconcileDuplicates(keys [][]byte) {
-	positions := l.positions[:8<<bits.Len(uint(len(keys)-1))]
-	clear(positions)
-	mask := len(positions) - 1
-	for index := range keys {
-		result := &l.results[index]
-		if result.Status != frontend.StatusOK {
-			continue
-		}
-		bucket := int(result.KeyHash) & mask
-		for ; positions[bucket] != 0; bucket = (bucket + 1) & mask {
-			earlierIndex := positions[bucket] - 1
-			if earlier := &l.results[earlierIndex]; earlier.KeyHash == result.KeyHash && bytes.Equal(keys[earlierIndex], keys[index]) {
-				if earlier.Version > result.Version {
-					*result = *earlier
-				}
-				break
-			}
-		}
-		positions[bucket] = uint16(index + 1)
-	}
 }
