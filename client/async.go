@@ -44,6 +44,7 @@ func (c *call) runHandler() {
 	results := resultsPool.Get().(*[]KeyResult)
 	*results = c.appendResults((*results)[:0])
 	c.handle(*results)
+	clear(*results)
 	resultsPool.Put(results)
 	c.client.selectLimiter(&c.request).finishCall(len(c.keySizes))
 	// A cancellation that has started still refers to the operations.

@@ -100,7 +100,8 @@ func (c *Client) prepareCall(ctx context.Context, request *request, keys []strin
 }
 
 func (c *call) release() {
-	c.request.value, c.values = nil, c.values[:0]
+	clear(c.answers) // The large values belong to the caller.
+	c.request.value, c.request.condition, c.values = nil, nil, c.values[:0]
 	if cap(c.answers) <= maxPooledOperations && cap(c.values) <= maxPooledValueBytes {
 		c.client.callPool.Put(c)
 	}

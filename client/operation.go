@@ -117,7 +117,10 @@ func (o *operation) HandleOutcome(outcome *router.Outcome) {
 	if near := o.call.client.nearCache; near != nil && outcome.Status == frontend.StatusOK {
 		near.recordOutcome(&o.Operation, outcome)
 	}
-	o.call.countDown()
+	// The operation is pooled even if its call is too large for that.
+	ended := o.call
+	o.call, o.answer, o.Key, o.Condition = nil, nil, nil, nil
+	ended.countDown()
 }
 
 // copyValue allocates nothing for a small value, because an allocation can make the turn wait for the collector.

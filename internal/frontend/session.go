@@ -6,7 +6,8 @@ import "sync/atomic"
 const MaxAbsentMissScore = 64
 
 // Session is the node's state for one client connection. The server allocates a
-// zero Session per connection; only the node accesses its fields. Its methods are
+// zero Session per connection, as an object of its own, because pools and the node keep
+// it after the connection has closed. Only the node accesses its fields. Its methods are
 // safe for concurrent use, although concurrent reads may be scored as one.
 type Session struct {
 	// AbsentMissScore rises with each origin read that finds no key, and falls

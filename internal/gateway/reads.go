@@ -168,7 +168,9 @@ func (f *fill) HandleOutcome(outcome *router.Outcome) {
 		result.Evidence.Age = max(outcome.Evidence.Age, request.ReceivedAt.Sub(validAt))
 		r.outcomes.complete(request, &result)
 	}
+	// A request reaches its whole command, whose memory is no longer reserved. The first stays in inlineWaiters when waiters grows.
 	clear(f.waiters)
+	clear(f.inlineWaiters[:])
 	f.waiters, f.Key = f.waiters[:0], nil
 	if cap(f.waiters) > maxKeptWaiters {
 		f.waiters = f.inlineWaiters[:0]

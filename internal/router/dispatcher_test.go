@@ -349,3 +349,13 @@ func TestLargeRoundIsSentWholeFromOneRetainedBuffer(t *testing.T) {
 		t.Errorf("first unanswered index = %d and the buffer has %d bytes, expected -1 and a buffer", index, cap(f.dispatchers[1].frames))
 	}
 }
+
+// A handler may pool its operations.
+func TestFinishedOperationKeepsNoFallback(t *testing.T) {
+	f := startParallelFixture(t, 1, Config{DispatcherCount: 1})
+	read := f.submitRead(0, "a")
+	read.fallback = &Outcome{Result: frontend.Result{Status: frontend.StatusOK, IsStale: true, Value: []byte("stale")}}
+	if f.runSteps(TickInterval); !read.hasKeyAsValue() || read.fallback != nil {
+		t.Errorf("outcome = %+v and fallback = %+v, expected the node's answer and nil", read.outcome, read.fallback)
+	}
+}

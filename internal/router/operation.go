@@ -120,7 +120,7 @@ func (d *Dispatcher) finish(operation *Operation, outcome *Outcome) {
 	if operation.page.remainingCount == 0 {
 		d.endPage(operation.page)
 	}
-	operation.stage = stageDone
+	operation.stage, operation.fallback = stageDone, nil
 	operation.Handler.HandleOutcome(outcome)
 }
 

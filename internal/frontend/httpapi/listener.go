@@ -45,7 +45,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &limitedConn{Conn: socket, listener: l, reader: bufio.NewReaderSize(socket, maxBufferedReadBytes)}
+	c := &limitedConn{Conn: socket, listener: l, reader: bufio.NewReaderSize(socket, maxBufferedReadBytes), session: new(frontend.Session)}
 	if c.slot = l.port.Admit(c.getFixedBytes(), c.startClose); c.slot == nil {
 		l.addOverflow(c)
 	}
@@ -94,7 +94,7 @@ type limitedConn struct {
 	slot         *quota.Slot
 	overflowedAt time.Time
 	isClosed     atomic.Bool
-	session      frontend.Session
+	session      *frontend.Session
 	// isInRequest is true from the start of a handler until its response has been sent.
 	isInRequest atomic.Bool
 	// headerLineCount counts the lines received since then.
@@ -153,7 +153,7 @@ func getConnection(request *http.Request) *limitedConn {
 	return request.Context().Value(connectionKey{}).(*limitedConn)
 }
 
-func getSession(request *http.Request) *frontend.Session { return &getConnection(request).session }
+func getSession(request *http.Request) *frontend.Session { return getConnection(request).session }
 
 func markRequestStart(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {

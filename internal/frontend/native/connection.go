@@ -43,7 +43,7 @@ type connection struct {
 	stopWatching func() bool
 
 	readMemory, writeMemory, idleMemory quota.Account
-	session                             frontend.Session
+	session                             *frontend.Session
 	output                              output
 	// input is nil unless requests are partly received, or wait for the client to read.
 	input *input

@@ -263,10 +263,12 @@ func (in *input) handleFrame(frame Frame) (err error) {
 	default:
 		return in.handleQuery(frame)
 	}
-	if err == nil {
-		in.handleRequest()
+	if err != nil {
+		in.reads[in.readCount] = Request{} // It may refer to a large frame.
+		return err
 	}
-	return err
+	in.handleRequest()
+	return nil
 }
 
 func (in *input) handleAnnouncement(body []byte) error {

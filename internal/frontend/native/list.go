@@ -106,6 +106,7 @@ func (b *bundleBuilder) readLocalChildren(server *Server, keys []string, options
 			request.Key, request.CopiesValue, request.Done = lookup.keys[index], true, func(result frontend.Result) { b.addResult(childIndex, &result) }
 			misses = append(misses, &request)
 		}
+		lookup.releaseResults(count)
 		start += count
 	}
 	return misses

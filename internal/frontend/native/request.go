@@ -72,6 +72,7 @@ func (in *input) answerPrefix() {
 			in.addSubmission(&reads[index])
 		}
 	}
+	lookup.releaseResults(len(results))
 	in.readCount = copy(reads, reads[len(results):])
 }
 
@@ -164,7 +165,7 @@ func (in *input) addSubmission(request *Request) {
 		s.Deadline = min(request.Deadline, cmp.Or(s.Deadline, request.Deadline))
 	}
 	if !in.output.hasEvidence || request.Operation != frontend.OperationRead {
-		s.Session = &in.session
+		s.Session = in.session
 	}
 	if in.page != nil {
 		in.page.submittedCount++

@@ -63,6 +63,13 @@ type lookup struct {
 	duplicates frontend.DuplicateIndex
 }
 
+// releaseResults follows the use of results[:count]. A result would keep a gateway's copy allocated after its eviction.
+func (l *lookup) releaseResults(count int) {
+	for index := range count {
+		l.results[index].Value = nil
+	}
+}
+
 // NewServer returns a server whose connections take their memory from limit.
 func NewServer(node frontend.Node, bufferLimit *frontend.BufferLimit, logger *slog.Logger) *Server {
 	s := &Server{
@@ -83,7 +90,7 @@ func NewServer(node frontend.Node, bufferLimit *frontend.BufferLimit, logger *sl
 // When ctx ends, it tells the client to go elsewhere and keeps answering until
 // the client closes the connection, for 2 s at most.
 func (s *Server) Adopt(ctx context.Context, stream multiplex.Stream, grant *auth.Grant, version int) multiplex.Handler {
-	c := &connection{server: s, stream: stream, grant: grant, shutdown: ctx, stopWatching: context.AfterFunc(ctx, stream.Wake), progressAt: s.GetTime()}
+	c := &connection{server: s, stream: stream, grant: grant, shutdown: ctx, stopWatching: context.AfterFunc(ctx, stream.Wake), progressAt: s.GetTime(), session: new(frontend.Session)}
 	c.readMemory.BufferLimit, c.writeMemory.BufferLimit, c.idleMemory.BufferLimit = s.bufferLimit, s.bufferLimit.ForWrites(), s.bufferLimit.ForConnections()
 	c.output = output{stream: stream, memory: &c.readMemory, version: Version(version), getTime: s.GetTime, senders: &s.senders}
 	return c

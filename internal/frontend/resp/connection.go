@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/network/multiplex"
 )
 
@@ -65,7 +66,7 @@ func newConnection(l *loop, stream multiplex.Stream, slot *connectionSlot) *conn
 	c.memory.initialize(c.server.options.BufferLimit)
 	c.input.stream, c.input.memory, c.input.buffer = stream, &c.memory, c.input.inlineBuffer[:0]
 	c.output.stream, c.output.account = stream, &c.memory.reads
-	c.pipeline.loop, c.pipeline.slot, c.pipeline.memory = l, slot, &c.memory
+	c.pipeline.loop, c.pipeline.slot, c.pipeline.memory, c.pipeline.session = l, slot, &c.memory, new(frontend.Session)
 	c.pipeline.mailbox.stream, c.pipeline.mailbox.account = stream, &c.memory.reads
 	c.startAuthentication()
 	c.publishDescription()

@@ -132,6 +132,8 @@ func (l *loop) finishRound() (hasSubmitted bool) {
 	if len(l.group) > 0 {
 		l.executeGroup()
 	}
+	l.workspace.lookup.releaseValues()
+	l.groupWorkspace.lookup.releaseValues()
 	l.server.commandCounter.Add(float64(l.commandCount))
 	l.server.shedCounter.Add(float64(l.shedCount))
 	if l.shedCount > 0 {

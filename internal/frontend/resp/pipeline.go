@@ -11,7 +11,7 @@ type pipeline struct {
 	loop    *loop
 	slot    *connectionSlot
 	memory  *memory
-	session frontend.Session
+	session *frontend.Session
 	mailbox mailbox
 	// isFailover is true if the client has named another region as its own.
 	isFailover bool
@@ -59,7 +59,7 @@ func (p *pipeline) startReply(r *reply, lookup *localLookup) {
 	for index := range r.operations {
 		o := &r.operations[index]
 		p.startTimeout(o, lookup.receivedAt)
-		o.request.Session, o.startNodeTime = &p.session, nodeTime
+		o.request.Session, o.startNodeTime = p.session, nodeTime
 		o.request.IsFailover, o.request.QueueStartedAt = p.isFailover, p.pendingQueue.GetStart()
 		switch {
 		case len(p.deferred) > 0 || o.canReadLocal() && lookup.isExhausted():

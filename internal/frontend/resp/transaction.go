@@ -134,6 +134,7 @@ func (c *connection) executeTransaction(w *workspace) {
 		}
 		w.lookup.reset(w.lookup.receivedAt, w.keys)
 		c.pipeline.startReply(r, &w.lookup)
+		clear(w.keys) // The keys would keep their reply's memory allocated.
 	}
 	c.transaction = nil
 }

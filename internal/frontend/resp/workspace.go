@@ -52,6 +52,8 @@ type localLookup struct {
 	// keys[readCount:] follow the keys of results[index:count].
 	keys                    [][]byte
 	readCount, index, count int
+	// results[:usedCount] may refer to values.
+	usedCount int
 	// copiedBytes is the size of the values read in this turn.
 	copiedBytes int
 	// lastValueBytes is the size of the last value read, and predicts the next.
@@ -62,6 +64,14 @@ type localLookup struct {
 
 func (l *localLookup) reset(receivedAt clock.Instant, keys [][]byte) {
 	l.receivedAt, l.keys, l.readCount, l.index, l.count = receivedAt, keys, 0, 0, 0
+}
+
+// releaseValues ends a round. A result would keep a gateway's copy allocated after its eviction.
+func (l *localLookup) releaseValues() {
+	for index := range l.usedCount {
+		l.results[index].Value = nil
+	}
+	l.usedCount = 0
 }
 
 // seek skips to keys[keyIndex], which must not precede the current key.
@@ -91,7 +101,7 @@ func (l *localLookup) advance() { l.index++ }
 func (l *localLookup) readKeys() {
 	keys := l.keys[l.readCount:min(len(l.keys), l.readCount+len(l.results))]
 	l.index, l.count = 0, l.reader.ReadLocal(l.receivedAt, keys, l.results[:])
-	l.readCount += l.count
+	l.readCount, l.usedCount = l.readCount+l.count, max(l.usedCount, l.count)
 	for index := range l.count {
 		l.copiedBytes += len(l.results[index].Value)
 	}
@@ -109,7 +119,7 @@ func (l *localLookup) peekResultInto(destination []byte) *frontend.Result {
 	result := &l.results[0]
 	*result = l.directReader.ReadLocalInto(l.receivedAt, l.keys[l.readCount], destination)
 	l.index, l.count, l.lastValueBytes = 0, 1, len(result.Value)
-	l.readCount++
+	l.readCount, l.usedCount = l.readCount+1, max(l.usedCount, 1)
 	l.copiedBytes += len(result.Value)
 	return result
 }
