@@ -38,6 +38,8 @@ type discovery struct {
 	seeds []seed
 	// seededAt is when the latest query of the seeds began, or succeeded.
 	seededAt clock.Instant
+	// remoteQueryInterval is the time until the next search for other regions' gateways. It doubles with each query, and is 0 while a link is ready.
+	remoteQueryInterval time.Duration
 	// err is the result of the latest query of the seeds.
 	err error
 }
@@ -74,24 +76,61 @@ func (m *monitor) discover() {
 		m.queryChanges()
 	}
 	switch {
-	case d.seeds != nil || slices.ContainsFunc(m.links, func(l *link) bool { return l.health == healthReady }):
+	case d.seeds != nil:
+	case slices.ContainsFunc(m.links, func(l *link) bool { return l.health == healthReady }):
+		d.remoteQueryInterval = 0
 	case !isConnected || !slices.ContainsFunc(m.shards, func(s *shard) bool { return s.getEpoch() > 0 }):
 		m.querySeedsAfter(rediscoveryInterval)
 	case m.gateways.mode == modeNodes:
 		m.querySeedsAfter(unreadyQueryInterval)
-	case m.now.Sub(m.gateways.localReadyAt) >= remoteGatewayDuration && m.isSeedingDue(unreadyQueryInterval):
-		// If the cause is the log, the nodes are not ready either, and thousands of clients must not dial them all.
-		if known := m.shards[m.config.Random.IntN(int(m.shardCount))].placement; known != nil {
-			m.addSeed(known.Nodes[m.config.Random.IntN(len(known.Nodes))].Member)
-		}
+	default:
+		m.queryPastGateways()
+	}
+}
+
+// queryPastGateways runs while the gateways answer and none is ready. If the cause is the log, the nodes are not ready
+// either, and thousands of clients must not dial them all. If their region is cut off, their directory lacks the other regions.
+func (m *monitor) queryPastGateways() {
+	d, needsDirectory, interval := &m.discovery, m.gateways.lacksRemoteDirectory, unreadyQueryInterval
+	if needsDirectory {
+		interval = d.remoteQueryInterval
+	}
+	if !needsDirectory && !m.mayLeaveGateways() || !m.isSeedingDue(interval) {
+		return
+	}
+	d.remoteQueryInterval = min(max(2*d.remoteQueryInterval, rediscoveryInterval), unreadyQueryInterval)
+	known := m.shards[m.config.Random.IntN(int(m.shardCount))].placement
+	if known == nil {
+		return
+	}
+	if m.mayLeaveGateways() {
+		m.addRandomSeed(known.Nodes)
+	}
+	remoteNodes := slices.DeleteFunc(slices.Clone(known.Nodes), func(node placement.Node) bool { return node.Region == m.region })
+	if needsDirectory && len(remoteNodes) > 0 {
+		m.addRandomSeed(remoteNodes)
+		m.addConfiguredSeeds()
+	}
+}
+
+// mayLeaveGateways reports whether a ready node is preferred to gateways that are not ready.
+func (m *monitor) mayLeaveGateways() bool {
+	return m.now.Sub(m.gateways.localReadyAt) >= remoteGatewayDuration
+}
+
+func (m *monitor) addRandomSeed(nodes []placement.Node) {
+	m.addSeed(nodes[m.config.Random.IntN(len(nodes))].Member)
+}
+
+func (m *monitor) addConfiguredSeeds() {
+	for _, hostPort := range m.config.Seeds {
+		m.addSeed(wire.Member{Region: m.config.Region, RESPAddr: hostPort})
 	}
 }
 
 func (m *monitor) querySeedsAfter(interval time.Duration) {
 	if m.isSeedingDue(interval) {
-		for _, hostPort := range m.config.Seeds {
-			m.addSeed(wire.Member{Region: m.config.Region, RESPAddr: hostPort})
-		}
+		m.addConfiguredSeeds()
 	}
 }
 
@@ -198,7 +237,8 @@ func (m *monitor) applySeed(answer *seed, seedRegion string) error {
 		m.gateways.seed = member
 	}
 	m.setPlacement(answer.placement)
-	if isGateway := m.gateways.isListed(*answer.link.peer); m.gateways.level == healthResponsive && answer.link.status.IsReady && !isGateway {
+	isReadyNode := answer.link.status.IsReady && !m.gateways.isListed(*answer.link.peer)
+	if m.gateways.level == healthResponsive && isReadyNode && m.mayLeaveGateways() && m.countGateways(false).starting == 0 {
 		m.setMode(modeNodes)
 	}
 	return nil

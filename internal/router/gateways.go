@@ -58,6 +58,8 @@ type gatewayTable struct {
 
 	directory native.Directory
 	digest    uint32
+	// lacksRemoteDirectory is true if the router needs a gateway of another region, and directory lists none.
+	lacksRemoteDirectory bool
 	// announcement is set if this router is a gateway's.
 	announcement *native.Gateway
 	// These are the latest times at which any gateway was responsive, a local one was ready, and none was.
@@ -202,9 +204,11 @@ func (m *monitor) updateGateways() {
 	// A local gateway that answers, even if it is not ready, keeps the router from the nodes.
 	usesRemote := m.now.Sub(t.localReadyAt) < remoteGatewayDuration || t.mode == modeGateways && local.connected > local.stalled
 	isRemoteDue := usesRemote && (local.connected == 0 || m.now.Sub(t.localReadyAt) >= t.remoteDelay)
-	if isRemoteDue && local.ready+remote.ready+remote.starting == 0 && remote.connected < minGatewayLinkCount && m.linkGateway(false) {
+	needsRemote := isRemoteDue && local.ready+remote.ready+remote.starting == 0 && remote.connected < minGatewayLinkCount
+	if needsRemote && m.linkGateway(false) {
 		remote.starting++
 	}
+	t.lacksRemoteDirectory = needsRemote && !slices.ContainsFunc(t.directory, func(gateway native.Gateway) bool { return gateway.Member.Region != m.region })
 	if !t.isLarge && local.spare > minGatewayLinkCount {
 		local.surplus.duty = dutyRetired
 	}
