@@ -75,8 +75,10 @@ func TestSlotMapNamesRestartedNodeOnlyWithItsPortOpen(t *testing.T) {
 	defer observer.Close()
 	waitForSlots := func(expectsSlots bool) {
 		waitUntil(t, func() error {
-			ranges, err := observer.ClusterSlots(t.Context()).Result()
-			hasSlots := slices.ContainsFunc(ranges, func(slots redis.ClusterSlot) bool { return slots.Nodes[0].Addr == restarted.RESPAddr })
+			shards, err := observer.ClusterShards(t.Context()).Result()
+			hasSlots := slices.ContainsFunc(shards, func(shard redis.ClusterShard) bool {
+				return fmt.Sprintf("%s:%d", shard.Nodes[0].Endpoint, shard.Nodes[0].Port) == restarted.RESPAddr
+			})
 			if err == nil && hasSlots != expectsSlots {
 				return fmt.Errorf("%s has slots = %v, expected %v", restarted.Name, hasSlots, expectsSlots)
 			}
