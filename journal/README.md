@@ -308,6 +308,7 @@
 | File | Subject |
 | --- | --- |
 | [burst-taken-for-overload.md](defects/routing/burst-taken-for-overload.md) | A starved Go client took one burst for an overload |
+| [client-stayed-in-a-cut-off-region.md](defects/routing/client-stayed-in-a-cut-off-region.md) | Go clients stayed on a cut-off region's gateway |
 | [first-call-with-shards.md](defects/routing/first-call-with-shards.md) | A new client refused other shards' keys |
 | [gateway-address-without-map.md](defects/routing/gateway-address-without-map.md) | A gateway address never led to the nodes |
 | [gateway-early-write-timeout.md](defects/routing/gateway-early-write-timeout.md) | A gateway ended writes early |
@@ -320,6 +321,7 @@
 | [new-with-silent-address.md](defects/routing/new-with-silent-address.md) | One silent address failed client.New |
 | [old-log-map-hides-nodes.md](defects/routing/old-log-map-hides-nodes.md) | A map of the old log hid every new node |
 | [read-backlog-refuses-writes.md](defects/routing/read-backlog-refuses-writes.md) | A backlog of reads made the Go client refuse writes |
+| [received-at-preceded-the-arrival.md](defects/routing/received-at-preceded-the-arrival.md) | The Go client dated replies before their arrival |
 | [region-without-nodes.md](defects/routing/region-without-nodes.md) | A Go client could not start in a region without nodes |
 | [router-reused-address.md](defects/routing/router-reused-address.md) | The router took any process at a node's address for it |
 | [shared-read-outlasts-unready-shard.md](defects/routing/shared-read-outlasts-unready-shard.md) | A shared read outlasted the bound of a restarting shard |
@@ -338,6 +340,7 @@
 | [ipv6-redirect.md](defects/protocols/ipv6-redirect.md) | MOVED put an IPv6 host in brackets |
 | [mget-error-as-value.md](defects/protocols/mget-error-as-value.md) | rueidis returned the text of a refusal as a value |
 | [native-input-overwritten.md](defects/protocols/native-input-overwritten.md) | A native read returned another key's value |
+| [native-reply-order.md](defects/protocols/native-reply-order.md) | A gateway returned a lower version after a higher one on a Go client's connection |
 | [phpredis-error-is-false.md](defects/protocols/phpredis-error-is-false.md) | phpredis returns false for a refusal, as for an absent key |
 | [pipelined-write-overtaken.md](defects/protocols/pipelined-write-overtaken.md) | A pipelined write behind a read was overtaken by the next write |
 | [reads-between-pipelined-writes.md](defects/protocols/reads-between-pipelined-writes.md) | Reads between pipelined writes each took a round trip |
@@ -345,6 +348,7 @@
 | [refused-exec-reply.md](defects/protocols/refused-exec-reply.md) | A refusal replaced the whole EXEC reply |
 | [rejected-value-executed.md](defects/protocols/rejected-value-executed.md) | A rejected value ran as commands |
 | [rueidis-shared-read.md](defects/protocols/rueidis-shared-read.md) | A late DoCache got a replaced value |
+| [slot-map-named-a-closed-port.md](defects/protocols/slot-map-named-a-closed-port.md) | A rolling restart failed reads of go-redis |
 | [slow-client-closed.md](defects/protocols/slow-client-closed.md) | A slow client was closed as if it had stopped |
 
 ### Overload
@@ -354,6 +358,7 @@
 | [collections-under-a-cpu-quota.md](defects/overload/collections-under-a-cpu-quota.md) | Refusals long after a spike coincide with garbage collections |
 | [dependent-pipeline-overload.md](defects/overload/dependent-pipeline-overload.md) | SET, GET pipelines were refused as overload |
 | [expired-read-backlog.md](defects/overload/expired-read-backlog.md) | Replies to expired reads filled a connection |
+| [free-fills-kept-their-requests.md](defects/overload/free-fills-kept-their-requests.md) | A gateway kept finished requests, and doubled its memory |
 | [http-pipeline-false-overload.md](defects/overload/http-pipeline-false-overload.md) | HTTP pipelines made an idle node refuse requests |
 | [idle-node-refused-large-requests.md](defects/overload/idle-node-refused-large-requests.md) | An idle small node refused legal requests |
 | [late-replies.md](defects/overload/late-replies.md) | Replies came after the request timeout |
@@ -392,6 +397,7 @@
 | File | Subject |
 | --- | --- |
 | [metered-seeds-did-not-replay.md](defects/tests/metered-seeds-did-not-replay.md) | Seeds on simulated cores did not replay |
+| [mock-node-reset-its-replies.md](defects/tests/mock-node-reset-its-replies.md) | A mock node's reset discarded replies that it had counted |
 | [model-did-not-recover.md](defects/tests/model-did-not-recover.md) | Two schedules of the PostgreSQL model did not recover on a busy machine |
 | [paused-backend-held-a-lock.md](defects/tests/paused-backend-held-a-lock.md) | A test hung after it paused a PostgreSQL backend |
 | [postgres-model-strictness.md](defects/tests/postgres-model-strictness.md) | The PostgreSQL model had been loosened, and drew no trigger beside a write |
