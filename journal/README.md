@@ -198,11 +198,13 @@
 | --- | --- |
 | [final-check-simulated-origin.md](defects/final-check-simulated-origin.md) | An independent check of each promise on the simulated origin |
 | [final-check-seeds-and-formats.md](defects/final-check-seeds-and-formats.md) | An independent check of stored data, upgrades, earlier defects and new seeds |
+| [create-log-chose-an-older-store.md](defects/origin/create-log-chose-an-older-store.md) | `create-log` continued from an older store, and emptied the later ones |
 | [deposed-leader-confirmed-a-delayed-grant.md](defects/origin/deposed-leader-confirmed-a-delayed-grant.md) | A deposed leader's replies confirmed an epoch whose grant was delayed |
 | [disk-stall-was-invisible.md](defects/origin/disk-stall-was-invisible.md) | A hung sync was invisible until it ended |
 | [full-origin-disk-blocks-commits.md](defects/origin/full-origin-disk-blocks-commits.md) | A full disk hung the origin |
 | [incomplete-origin-directory.md](defects/origin/incomplete-origin-directory.md) | A refused start deleted the rows |
 | [old-origin-disk-from-a-recovery.md](defects/origin/old-origin-disk-from-a-recovery.md) | An origin's disk copy from a recovery kept a replaced price |
+| [restored-plan-repeated-a-log.md](defects/origin/restored-plan-repeated-a-log.md) | A backup with a plan created the same log twice |
 | [spill-failure-was-cleared.md](defects/origin/spill-failure-was-cleared.md) | A transient disk error dropped changes of a large transaction |
 | [start-on-an-unfinished-copy.md](defects/origin/start-on-an-unfinished-copy.md) | A refused start changed an unfinished copy |
 | [versions-after-a-fast-clock.md](defects/origin/versions-after-a-fast-clock.md) | Versions fell after two runs of create-log within the clocks' skew |
@@ -405,6 +407,7 @@
 | [process-tests-on-a-busy-machine.md](defects/tests/process-tests-on-a-busy-machine.md) | Tests on real processes, and mutants, depended on the machine's speed |
 | [restored-fault-checks.md](defects/tests/restored-fault-checks.md) | Seven fault tests had become weaker |
 | [scan-deadline-ignored-budget.md](defects/tests/scan-deadline-ignored-budget.md) | The simulation's deadline for a scan ignored the budget |
+| [scheduler-missed-a-binding.md](defects/tests/scheduler-missed-a-binding.md) | A pod stayed pending, and a mutant survived |
 | [suspected-wrong-answers.md](defects/tests/suspected-wrong-answers.md) | Suspected wrong answers that did not show |
 | [tests-on-two-cores.md](defects/tests/tests-on-two-cores.md) | The tests failed on two cores with PostgreSQL installed |
 | [tests-that-timed-the-machine.md](defects/tests/tests-that-timed-the-machine.md) | In-process tests failed on a slow or pausing machine |

@@ -45,8 +45,9 @@ func CheckActiveLast(fleet *config.Fleet, directory string) error {
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", otherDirectory, err))
 		case other.IsComplete && other.LogID != named.LogID:
 			return errors.New(describeOtherLogs(directory, otherDirectory))
-		case other.Epoch > named.Epoch:
-			return fmt.Errorf("the origin replica in %s has epoch %d, but %s has epoch %d, so it may lack acknowledged writes: %s", directory, named.Epoch, otherDirectory, other.Epoch, activeLastHint)
+		case other.isAheadOf(&named):
+			return fmt.Errorf("the origin replica in %s has epoch %d and index %d, but %s has epoch %d and index %d, so it may lack acknowledged writes: %s",
+				directory, named.Epoch, named.LastIndex, otherDirectory, other.Epoch, other.LastIndex, activeLastHint)
 		case !other.IsComplete:
 			failures = errors.Join(failures, fmt.Errorf("%s: the store is incomplete", otherDirectory))
 		}
@@ -69,7 +70,7 @@ func readStoreState(fleet *config.Fleet, directory string) (state State, _ error
 	err := rowstore.ReadStore(vfs.Default, directory, fleet.GetShard(), func(store *rowstore.Store) error {
 		epoch, _, epochErr := store.LoadEpoch()
 		wasStandby, err := store.WasStandby()
-		state = State{LogID: store.GetLogID(), IsComplete: store.IsComplete(), Epoch: uint64(epoch), WasStandby: wasStandby}
+		state = State{LogID: store.GetLogID(), IsComplete: store.IsComplete(), Epoch: uint64(epoch), WasStandby: wasStandby, LastIndex: store.GetCommitted()}
 		return errors.Join(epochErr, err)
 	})
 	return state, err

@@ -68,7 +68,7 @@ func (c *Coordinator) reconcile(ctx context.Context, shards []*config.Fleet, adv
 
 func (c *Coordinator) sendStep(ctx context.Context, m *member, next step) (plan Plan, _ error) {
 	client := *c.Client
-	client.Timeout, next.RunID = stepTimeout, m.state.RunID
+	client.Timeout, next.RunID, next.PlannedLogID = stepTimeout, m.state.RunID, m.state.getPlannedLogID()
 	if err := client.Call(ctx, http.MethodPost, m.process.HTTPAddr, Path, next, &plan); err != nil {
 		return plan, fmt.Errorf("%s: %w", m.process.Name, err)
 	}

@@ -48,6 +48,10 @@ func newProbe(t *testing.T, statesByName map[string]State) *shardProbe {
 	return probe
 }
 
+func newHeldOrigin(process *daemon.Process) *heldOrigin {
+	return &heldOrigin{participant: participant{process: process, stop: func(error) {}}}
+}
+
 func expectError(t *testing.T, err error, expected string) {
 	t.Helper()
 	if (err == nil) != (expected == "") || !strings.Contains(fmt.Sprint(err), expected) {
@@ -129,11 +133,11 @@ func TestOriginHandsOutOnePlanUntilItsCommit(t *testing.T) {
 		}[:writeCount] {
 			requireNoError(t, write())
 		}
-		held := &heldOrigin{participant{process: process, stop: func(error) {}}}
+		held := newHeldOrigin(process)
 		plan, err := held.applyStep(t.Context(), &step{Kind: stepPrepare})
 		requireNoError(t, err)
-		if writeCount >= 2 && plan != testPlan {
-			t.Fatalf("plan = %+v after %d writes, expected the stored %+v", plan, writeCount, testPlan)
+		if repeated, err := held.applyStep(t.Context(), &step{Kind: stepPrepare}); err != nil || repeated != plan || plan.LogID == testPlan.LogID {
+			t.Fatalf("the plans after %d writes are %+v and %+v (%v), expected one with another log ID than the stored", writeCount, plan, repeated, err)
 		}
 		if reason, err := new(OriginParticipant).FindHoldReason(process); reason == nil || err != nil {
 			t.Fatalf("the prepared origin would serve (%v)", err)

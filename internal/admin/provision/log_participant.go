@@ -69,9 +69,7 @@ func (l *LogParticipant) ServeReplica(process *daemon.Process, replica *changelo
 		case state.HasLog:
 			err = retryableError{errors.New("the replica has a log")}
 		case next.Kind == stepStage:
-			if err = checkPlan(process, &next.Plan); err == nil {
-				err = savePlan(directory, &next.Plan)
-			}
+			err = stagePlan(process, &state, next)
 		case next.Kind == stepCommit && state.Plan != nil && *state.Plan == next.Plan:
 			l.isCommitted = true
 			p.restartRole()
@@ -82,6 +80,17 @@ func (l *LogParticipant) ServeReplica(process *daemon.Process, replica *changelo
 	}
 	p.registerRoutes()
 	return p.endRun
+}
+
+// stagePlan stores the plan of next, unless another command has stored a different one since next's has read state.
+func stagePlan(process *daemon.Process, state *State, next *step) error {
+	if staged := state.getPlannedLogID(); staged != next.PlannedLogID && staged != next.Plan.LogID {
+		return retryableError{fmt.Errorf("the replica has the plan of log %016x, expected that of %016x", uint64(staged), uint64(next.PlannedLogID))}
+	}
+	if err := checkPlan(process, &next.Plan); err != nil {
+		return err
+	}
+	return savePlan(process.DataDirectory, &next.Plan)
 }
 
 // checkPlan fails if the origin's config file describes another log than that of process.

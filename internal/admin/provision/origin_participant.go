@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -86,7 +87,11 @@ func (o *OriginParticipant) ServeHeld(ctx context.Context, process *daemon.Proce
 }
 
 // heldOrigin is an origin replica whose store is closed between steps.
-type heldOrigin struct{ participant }
+type heldOrigin struct {
+	participant
+	// hasDrawnPlan is set once this run has stored a plan.
+	hasDrawnPlan bool
+}
 
 func (h *heldOrigin) readState() (State, error) {
 	state, err := readStoreState(h.process.Fleet, h.process.DataDirectory)
@@ -121,7 +126,7 @@ func (h *heldOrigin) applyStep(ctx context.Context, next *step) (plan Plan, _ er
 	return next.Plan, err
 }
 
-// prepareLog returns the same plan until it is committed, also after a crash at any point.
+// prepareLog returns the same plan throughout a run. It replaces that of an earlier run, which a backup may have brought back after its commit.
 func (h *heldOrigin) prepareLog(ctx context.Context, state *State, replacement *Replacement) (_ Plan, err error) {
 	fleet, directory := h.process.Fleet, h.process.DataDirectory
 	if replacement != nil {
@@ -129,15 +134,15 @@ func (h *heldOrigin) prepareLog(ctx context.Context, state *State, replacement *
 			return Plan{}, err
 		}
 	}
-	plan := state.Plan
+	plan := cmp.Or(state.Plan, &Plan{ReplacedLogID: state.LogID})
 	switch {
-	case plan == nil:
-		plan = new(Plan)
+	case state.Plan != nil && plan.LogID.IsReplacement() != (replacement != nil):
+		err = fmt.Errorf("lodestar %s has not finished: run it again", getCommandName(plan))
+	case state.Plan == nil || !h.hasDrawnPlan:
 		if plan.LogID, err = h.prepareStore(ctx, state, replacement); err == nil {
 			err = savePlan(directory, plan)
 		}
-	case plan.LogID.IsReplacement() != (replacement != nil):
-		err = fmt.Errorf("lodestar %s has not finished: run it again", getCommandName(plan))
+		h.hasDrawnPlan = err == nil
 	case replacement != nil:
 		err = saveBudget(fleet, directory, replacement.FleetBudget)
 	}
@@ -150,6 +155,9 @@ func (h *heldOrigin) prepareLog(ctx context.Context, state *State, replacement *
 // prepareStore returns the ID of the log that the store is then ready for.
 func (h *heldOrigin) prepareStore(ctx context.Context, state *State, replacement *Replacement) (keyspace.LogID, error) {
 	fleet, directory := h.process.Fleet, h.process.DataDirectory
+	if replacement == nil && state.Plan != nil { // The store was created before the plan.
+		return drawLogID(fleet), nil
+	}
 	if replacement == nil && state.LogID != 0 {
 		return 0, fmt.Errorf("the origin is bound to log %016x, expected an empty directory", uint64(state.LogID))
 	}

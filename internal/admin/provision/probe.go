@@ -127,7 +127,7 @@ func (s *shardProbe) findEarlierLog() string {
 			return name + " has a log"
 		case state.LogID != 0:
 			return fmt.Sprintf("%s is bound to log %016x", name, uint64(state.LogID))
-		case state.Plan != nil && (prepared == nil || prepared.state.Plan.LogID != state.Plan.LogID):
+		case state.Plan != nil && prepared == nil:
 			return fmt.Sprintf("%s has the plan of log %016x, which no origin replica has", name, uint64(state.Plan.LogID))
 		case state.HasSeenLog && m.process.Role == pki.RoleLog:
 			return "a cache node that has used a log is connected to " + name

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ import (
 //
 // A replica that loses its disk loses its plan, so no rerun makes it a first member again. Each step names the run
 // of the process in which the command read its state before step 1, so a delayed step cannot reach a later run.
+// A stored plan may be from a backup, and have been committed since. So each run of the origin draws its own log ID,
+// and stepStage names the plan that it replaces, so that a delayed one cannot bring back that of an earlier run.
 
 // Path is where an origin replica, a log replica and an admission server serve their State (GET) and take a step (POST).
 const Path = "/v1/log-creation"
@@ -40,6 +43,8 @@ type Plan struct {
 	Start          keyspace.Index          `json:"start,string"`
 	PartitionCount keyspace.PartitionCount `json:"partition_count"`
 	ReplicaCount   int                     `json:"replica_count"`
+	// ReplacedLogID is the log of the origin's store before its first plan, or 0.
+	ReplacedLogID keyspace.LogID `json:"replaced_log_id,string"`
 }
 
 // GetStart returns the offset that the log's first record follows.
@@ -69,6 +74,24 @@ type State struct {
 	IsComplete bool   `json:"is_complete"`
 	WasStandby bool   `json:"was_standby"`
 	Epoch      uint64 `json:"epoch"`
+	// LastIndex is that of the store's last record.
+	LastIndex keyspace.Index `json:"last_index,string"`
+}
+
+// isAheadOf orders the complete stores of one log.
+func (s *State) isAheadOf(other *State) bool {
+	if order := cmp.Or(cmp.Compare(s.Epoch, other.Epoch), cmp.Compare(s.LastIndex, other.LastIndex)); order != 0 {
+		return order > 0
+	}
+	return other.WasStandby && !s.WasStandby
+}
+
+// getPlannedLogID returns 0 without a plan.
+func (s *State) getPlannedLogID() keyspace.LogID {
+	if s.Plan == nil {
+		return 0
+	}
+	return s.Plan.LogID
 }
 
 type stepKind string
@@ -88,6 +111,8 @@ const (
 type step struct {
 	Kind  stepKind `json:"kind"`
 	RunID string   `json:"run_id"`
+	// PlannedLogID is that of the plan in the state that the command has read, or 0.
+	PlannedLogID keyspace.LogID `json:"planned_log_id,string"`
 	// Replacement is nil if stepPrepare creates a fleet's first log.
 	Replacement *Replacement `json:"replacement,omitempty"`
 	// Plan is that of stepStage and stepCommit.

@@ -49,26 +49,26 @@ func (c *Coordinator) ReplaceLog(ctx context.Context, fleet *config.Fleet, repla
 
 // selectSource returns the origin replica whose store the new log continues. All are held.
 func selectSource(shard *shardProbe, acceptsStandby bool) (*member, error) {
-	if prepared := shard.findPreparedOrigin(); prepared != nil {
-		return prepared, nil
-	}
-	origins := shard.listMembers(pki.RoleOrigin)
+	origins, prepared := shard.listMembers(pki.RoleOrigin), shard.findPreparedOrigin()
 	source := origins[0]
 	for _, m := range origins {
-		best, next := &source.state, &m.state
-		if next.IsComplete && (!best.IsComplete || next.Epoch > best.Epoch || next.Epoch == best.Epoch && best.WasStandby && !next.WasStandby) {
+		if m.state.IsComplete && (!source.state.IsComplete || m.state.isAheadOf(&source.state)) {
 			source = m
 		}
 	}
+	logID := source.state.LogID
+	if prepared != nil {
+		source, logID = prepared, prepared.state.Plan.ReplacedLogID
+	}
 	lost := findMember(origins, func(state *State) bool { return !state.IsComplete })
-	otherLog := findMember(origins, func(state *State) bool { return state.IsComplete && state.LogID != source.state.LogID })
+	otherLog := findMember(origins, func(state *State) bool { return state != &source.state && state.IsComplete && state.LogID != logID })
 	switch {
 	case connector.FindProvisioner(&shard.fleet.Origin) != nil: // The database has every write.
 	case !source.state.IsComplete:
 		return nil, newRefusal("no replica of the simulated origin has a complete store: restore a backup of one")
 	case otherLog != nil:
 		return nil, newRefusal("%s", describeOtherLogs(source.process.Name, otherLog.process.Name))
-	case acceptsStandby:
+	case acceptsStandby, prepared != nil:
 	case source.state.WasStandby:
 		return nil, newRefusal("%s has the latest store, but was a standby, and may lack acknowledged writes: if the active replica's store is lost, add --accept-standby", source.process.Name)
 	case lost != nil:
