@@ -60,6 +60,7 @@
 | [versions-after-a-lost-origin.md](decisions/versions-after-a-lost-origin.md) | Versions that rise whatever the clock says |
 | [admission.md](decisions/admission.md) | Permits, pacing and what to refuse |
 | [budget-exchange.md](decisions/budget-exchange.md) | Keeping a lowered budget through a restore |
+| [budget-history.md](decisions/budget-history.md) | One ordered history of changes of the budget |
 | [placement.md](decisions/placement.md) | Assigning and moving partitions |
 | [node-names.md](decisions/node-names.md) | The lease that keeps two processes from answering under one name |
 | [node-identity.md](decisions/node-identity.md) | One identity in every reply, which never changes |
@@ -206,6 +207,7 @@
 | [old-origin-disk-from-a-recovery.md](defects/origin/old-origin-disk-from-a-recovery.md) | An origin's disk copy from a recovery kept a replaced price |
 | [restored-plan-repeated-a-log.md](defects/origin/restored-plan-repeated-a-log.md) | A backup with a plan created the same log twice |
 | [spill-failure-was-cleared.md](defects/origin/spill-failure-was-cleared.md) | A transient disk error dropped changes of a large transaction |
+| [lagging-report-lowered-the-epoch.md](defects/origin/lagging-report-lowered-the-epoch.md) | A lagging log replica could lower a run's epoch |
 | [start-on-an-unfinished-copy.md](defects/origin/start-on-an-unfinished-copy.md) | A refused start changed an unfinished copy |
 | [versions-after-a-fast-clock.md](defects/origin/versions-after-a-fast-clock.md) | Versions fell after two runs of create-log within the clocks' skew |
 | [versions-after-hidden-records.md](defects/origin/versions-after-hidden-records.md) | Versions fell, or passed 2^53, after create-log |
@@ -294,6 +296,11 @@
 | File | Subject |
 | --- | --- |
 | [admission-exit-waits-for-slow-reads.md](defects/admission/admission-exit-waits-for-slow-reads.md) | Admission took 10 s to exit |
+| [budget-in-force-too-early.md](defects/admission/budget-in-force-too-early.md) | A lower budget was shown as in force while another origin read at the higher one |
+| [late-raise-undid-a-lowering.md](defects/admission/late-raise-undid-a-lowering.md) | A raise that had timed out replaced a later lowering |
+| [stalled-disk-delayed-a-lowering.md](defects/admission/stalled-disk-delayed-a-lowering.md) | An origin with a stalled disk kept reading at the higher budget |
+| [replaced-budget-returned.md](defects/admission/replaced-budget-returned.md) | A replaced budget returned, and stayed |
+| [copy-resumed-moved-shares.md](defects/admission/copy-resumed-moved-shares.md) | In epoch 0, a copy could resume shares that had moved |
 | [budget-lost-with-the-origin-directory.md](defects/admission/budget-lost-with-the-origin-directory.md) | A lowered budget was lost with the disk |
 | [reads-outlived-a-handover.md](defects/admission/reads-outlived-a-handover.md) | A paused replica's reads and its successor's exceeded the budget |
 | [crawler-priority-after-gap.md](defects/admission/crawler-priority-after-gap.md) | Crawlers had normal priority after a gap |

@@ -98,7 +98,7 @@ func (c *originCommand) runOrigin(ctx context.Context, participant *provision.Or
 	process.Handle(auth.AccessAdmin, "/v1/", routes)
 	process.HandleLogReplicas(server.SetLogReplicas)
 	daemon.HandleOperation(process, auth.AccessAdmin, "PUT "+status.BudgetPath, func(request *status.BudgetRequest, reply func(any, error)) {
-		server.SetBudget(request.Budget, func(err error) {
+		server.SetBudgetAtRevision(request.Budget, request.Revision, func(err error) {
 			if err == nil && server.CheckReady() != nil {
 				err = status.ErrBudgetUnconfirmed
 			}

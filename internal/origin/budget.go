@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -12,30 +11,37 @@ import (
 
 const (
 	// loweringDelay lets the reads of the previous budget leave the sliding second.
-	loweringDelay      = wire.BudgetWindow
-	saveRetryDelay     = 5 * time.Millisecond
-	replicationTimeout = 3 * time.Second
+	loweringDelay        = wire.BudgetWindow
+	loweringPollInterval = 5 * time.Millisecond
 )
 
-var errBudgetNotReplicated = fmt.Errorf("the active replica applies the budget, but the log has not committed it after %v, so a failover may undo it", replicationTimeout)
-
-// budgetState tracks changes of the budget. The shares sum to settings.budget.
-// Server.options.Budget becomes the shard's budget in force, which no sliding second that ends
-// now exceeds. It is higher than settings.budget while a lowering is pending (I6).
+// budgetState takes the last change of the budget to the disk, the log and the shares (I6).
+//
+// A change enters settings in the turn in which it becomes known, so no change overtakes another. The shares follow
+// a lower budget at once, and a higher one once it is saved and in the log. Server.options.Budget becomes the shard's
+// budget in force, which no sliding second that ends now exceeds. It is above permitCount while a lowering is pending.
 type budgetState struct {
-	settings                          settings
+	// saved is the last value of settings that is durable.
+	settings, saved settings
+	// permitCount is the sum of the shares. It is at most the budget of settings.
+	permitCount                       int
 	isSaving, isAwaitingConfirmations bool
-	// unreplicatedReplies answer the changes that wait for record, in order.
-	unreplicatedReplies []func(error)
+	// replies answer the requests for the budget of settings.
+	replies []func(error)
 	// audited is the last budget that this run has given the Auditor.
 	audited int
 	// changeCount invalidates the timer of an earlier lowering.
 	changeCount int
-	// record is that of the last lowering, or nil if this run has needed none.
+	// record is that of the last change, or nil if this run has needed none.
 	record *budgetRecord
 }
 
-// budgetRecord is committed after a lowering is saved. Once the log has it, a restored copy with the higher budget does not start.
+// isChangeSaved ignores the fields that no change of the budget sets.
+func (b *budgetState) isChangeSaved() bool {
+	return b.saved.history == b.settings.history && b.saved.authorizedBudget == b.settings.authorizedBudget
+}
+
+// budgetRecord is committed after a change is saved. Once the log has it, no copy or standby with the earlier budget becomes active.
 type budgetRecord struct {
 	// index is 0 until the commit.
 	index keyspace.Index
@@ -50,7 +56,7 @@ func (s *Server) requestBudgetRecord() {
 // isBudgetAwaitingLog is true for any unverified store: a raise of an outdated copy's budget may be a lowering of the current one.
 func (s *Server) isBudgetAwaitingLog() bool {
 	record := s.budget.record
-	return !s.publisher.isVerified || record != nil && (record.index == 0 || record.index > s.publisher.sequenced)
+	return !s.publisher.isVerified || !s.budget.isChangeSaved() || record != nil && (record.index == 0 || record.index > s.publisher.sequenced)
 }
 
 // CheckBudget returns an error if budget is out of range.
@@ -70,114 +76,108 @@ func CheckFleetBudget(budget int, shardCount keyspace.ShardCount) error {
 }
 
 // startRun derives this run's settings from the stored ones, and blocks meanwhile. It
-// returns the ID of the previous run, or 0.
+// returns the ID of the previous run, or 0. No share is granted before enableWrites has saved them.
 func (s *Server) startRun() (previousRunID uint64, err error) {
-	previous, err := loadSettings(s.options.Settings)
+	previous, err := loadSettings(s.options.Settings, s.options.Shard)
 	if err != nil {
 		return 0, err
 	}
-	current := settings{runID: s.runID, budget: s.options.Shard.GetPart(s.options.Budget), configuredBudget: s.options.Budget}
-	if previous.configuredBudget == current.configuredBudget {
-		current.budgetHistory = previous.budgetHistory
-	} else if previous.configuredBudget != 0 {
-		// An override that the previous change ended must not apply again if this one returns to its configured budget.
-		current.revision, current.configuredRevision = previous.configuredRevision, s.newRevision(&previous)
+	if s.startRevision == 0 {
+		s.startRevision = previous.getNextRevision(s.options.StartWallTime)
 	}
-	isOverridden := previous.configuredBudget == current.configuredBudget && previous.budget != current.budget
+	current := previous
+	current.runID = s.runID
+	current.setConfiguredBudget(s.configuredBudget, s.startRevision)
+	current.appendReport(s.exchange.lastChange)
+	budget := current.getBudget()
+	isOverridden := budget != s.options.Shard.GetPart(current.configuredBudget)
 	if isOverridden {
-		current.budget = previous.budget
-		s.options.Logger.Info("using the budget that was set at run time", "budget", current.budget, "configured_budget", current.configuredBudget)
+		s.options.Logger.Info("using the budget that was set at run time", "budget", budget, "configured_budget", current.configuredBudget)
 	}
-	if isOverridden || current.budget < previous.ceiling {
-		s.requestBudgetRecord() // The previous run may have ended before the record of a lowering.
+	if isOverridden || budget < previous.ceiling {
+		s.requestBudgetRecord() // The previous run may have ended before the record of a change.
 	}
 	// The last second may hold as many reads as the previous run allowed.
-	current.ceiling = max(current.budget, previous.ceiling)
-	s.applySettings(current, current.ceiling)
+	current.ceiling = max(budget, previous.ceiling)
+	s.budget.settings, s.budget.saved, s.shares.budget = current, previous, current.history.getState()
+	if previousBudget := previous.getBudget(); s.options.HasStandbys() && previousBudget != 0 {
+		budget = min(budget, previousBudget) // A successor may have another configured budget.
+	}
+	s.setPermitCount(budget, max(budget, previous.ceiling))
 	return previous.runID, nil
 }
 
-// SetBudget saves and applies the shard's part of a new budget, and then calls done in a turn. A
-// higher budget is in force by then. A lower one is in force one second after
-// every admission server has confirmed it or lost its session.
-func (s *Server) SetBudget(fleetBudget int, done func(error)) {
-	switch err := cmp.Or(CheckFleetBudget(fleetBudget, s.options.Shard.GetCount()), s.failure); {
-	case err != nil:
-		done(err)
-	case s.isStandby():
-		done(ErrStandby)
-	case s.drain.isStarted:
-		done(errDraining)
-	case s.budget.isSaving:
-		s.processEnv.After(saveRetryDelay, func() { s.SetBudget(fleetBudget, done) })
-	default:
-		s.changeBudget(fleetBudget, s.newRevision(&s.budget.settings), s.replyOnceReplicated(s.failAtEndOfRun(done)))
+// changeSettings takes the settings after a change of the budget.
+func (s *Server) changeSettings(next settings) {
+	b, budget := &s.budget, next.getBudget()
+	if previousBudget := b.settings.getBudget(); budget != previousBudget {
+		s.options.Logger.Info("budget changed", "previous_budget", previousBudget, "budget", budget, "revision", next.history.getLastRevision())
+		s.replyToBudgetRequests(newReplacedBudgetError(&next))
 	}
-}
-
-// replyOnceReplicated delays the success of a change until a successor would have it. done takes only its first call.
-func (s *Server) replyOnceReplicated(done func(error)) func(error) {
-	return func(err error) {
-		if err != nil || !s.options.HasStandbys() {
-			done(err)
-			return
-		}
-		s.budget.unreplicatedReplies = append(s.budget.unreplicatedReplies, done)
-		s.env.After(replicationTimeout, func() { done(errBudgetNotReplicated) })
+	next.ceiling = max(next.ceiling, budget)
+	if b.settings, s.shares.budget = next, next.history.getState(); budget < b.permitCount {
+		s.setPermitCount(budget, s.options.Budget)
+	} else {
+		s.shares.sendStates()
 	}
-}
-
-func (s *Server) replyToBudgetChanges() {
-	for b := &s.budget; len(b.unreplicatedReplies) > 0 && !s.isBudgetAwaitingLog(); b.unreplicatedReplies = b.unreplicatedReplies[1:] {
-		b.unreplicatedReplies[0](nil)
-	}
-}
-
-// changeBudget must not overlap a call of saveSettings.
-func (s *Server) changeBudget(fleetBudget int, revision uint64, done func(error)) {
-	next, budget := s.budget.settings, s.options.Shard.GetPart(fleetBudget)
-	next.budget, next.ceiling = budget, max(budget, next.ceiling)
-	next.fleetBudget, next.revision = fleetBudget, revision
-	s.saveSettings(next, func(err error) {
-		if err == nil {
-			s.applyBudgetChange(next)
-		}
-		done(err)
-	})
-}
-
-func (s *Server) applyBudgetChange(next settings) {
-	s.options.Logger.Info("budget changed", "previous_budget", s.budget.settings.budget, "budget", next.budget)
-	if next.budget < s.budget.settings.budget || s.options.HasStandbys() {
-		s.requestBudgetRecord()
-	}
-	s.applySettings(next, max(next.budget, s.options.Budget))
 	s.exchange.announceChange()
 }
 
-func (s *Server) saveSettings(next settings, done func(error)) {
+// advanceBudget takes each step that the last change is ready for.
+func (s *Server) advanceBudget() {
+	b := &s.budget
+	if s.failure != nil || s.isStandby() {
+		return
+	}
+	if budget := b.settings.getBudget(); !s.isBudgetAwaitingLog() {
+		if budget > b.permitCount && s.CheckConfirmed() == nil {
+			s.setPermitCount(budget, max(budget, s.options.Budget))
+		}
+		b.settings.ceiling = max(budget, s.options.Budget)
+	}
+	if s.isBudgetAcknowledgeable() {
+		s.replyToBudgetRequests(nil)
+	}
+	// Only an operator changes the directory of a start that the log may refuse.
+	if b.settings != b.saved && !b.isSaving && !s.drain.isStarted && (s.publisher.isVerified || len(b.replies) > 0) {
+		s.saveSettings()
+	}
+	s.advanceLowering()
+}
+
+func (s *Server) saveSettings() {
 	var err error
+	next := s.budget.settings
 	s.budget.isSaving = true
 	s.env.Go(func() { err = s.options.Settings.SaveSettings(wire.Append(nil, &next)) }, func() {
-		if s.budget.isSaving = false; err != nil {
+		if err != nil {
 			// The next run may use either budget, so this one must not go on.
 			err = fmt.Errorf("save the budget: %w", err)
 			s.fail(err)
+			s.replyToBudgetRequests(err)
+			return
 		}
-		done(err)
+		s.finishSave(next)
+		s.advanceBudget()
 	})
 }
 
-func (s *Server) applySettings(next settings, budgetInForce int) {
-	s.budget.settings, s.budget.isAwaitingConfirmations = next, next.budget < budgetInForce
+func (s *Server) finishSave(saved settings) {
+	b := &s.budget
+	if previousBudget := b.saved.getBudget(); previousBudget != 0 && previousBudget != saved.getBudget() || len(b.replies) > 0 && s.options.HasStandbys() {
+		s.requestBudgetRecord()
+	}
+	b.saved, b.isSaving = saved, false
+}
+
+func (s *Server) setPermitCount(permitCount, budgetInForce int) {
+	s.budget.permitCount, s.budget.isAwaitingConfirmations = permitCount, permitCount < budgetInForce
 	s.budget.changeCount++
 	s.enforceBudget(budgetInForce)
-	s.shares.budget = next.getFleetState(s.options.Shard)
-	s.shares.resizeShares(next.budget)
+	s.shares.resizeShares(permitCount)
 	if s.external != nil {
-		s.external.SetBudget(next.budget) // Reads of a higher budget may still be queued in it.
+		s.external.SetBudget(permitCount) // Reads of a higher budget may still be queued in it.
 	}
-	s.advanceLowering()
 }
 
 // advanceLowering puts a lower budget in force once the reads that used the
@@ -188,20 +188,16 @@ func (s *Server) advanceLowering() {
 		b.isAwaitingConfirmations = false
 		s.env.After(loweringDelay, func() { s.finishLowering(changeCount) })
 	}
-	if b.settings.ceiling > s.options.Budget && !b.isSaving && s.publisher.isVerified && !s.isBudgetAwaitingLog() {
-		b.settings.ceiling = s.options.Budget
-		s.saveSettings(b.settings, func(error) {})
-	}
 }
 
-// finishLowering waits for the slow queries of the higher budget.
+// finishLowering waits for the slow queries of the higher budget, and until no standby can take over with that budget.
 func (s *Server) finishLowering(changeCount int) {
 	switch {
 	case s.budget.changeCount != changeCount:
-	case s.external != nil && !s.external.IsWithinBudget():
-		s.env.After(saveRetryDelay, func() { s.finishLowering(changeCount) })
+	case s.external != nil && !s.external.IsWithinBudget(), s.options.HasStandbys() && (s.isBudgetAwaitingLog() || s.CheckConfirmed() != nil):
+		s.env.After(loweringPollInterval, func() { s.finishLowering(changeCount) })
 	default:
-		s.enforceBudget(s.budget.settings.budget)
+		s.enforceBudget(s.budget.permitCount)
 	}
 }
 

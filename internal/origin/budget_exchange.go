@@ -11,13 +11,12 @@ import (
 // peerIntervalTickCount is the period of the exchange with each peer.
 const peerIntervalTickCount = 3
 
-// budgetExchange keeps a reduction of the budget from being lost (I6), whether this origin was down
+// budgetExchange keeps a change of the budget from being lost (I6), whether this origin was down
 // when it was made, or its directory was restored from an earlier copy.
 //
 // Each process that is connected to the origin holds the latest wire.BudgetState, and so does an external
-// database. Every holder reports its state before it is told the origin's, and the origin applies any that is
-// later than its own and lower. It never applies a raise: the order of two changes may depend on clocks,
-// and only an operator may add load to the database.
+// database. Every holder reports its state before it is told the origin's, and a later change enters the origin's
+// history. settings.authorizedBudget limits its effect, because only an operator may add load to the database.
 //
 // Only the other shards' origins are awaited. The other holders redial well within
 // the window for which a new share's permits are unusable.
@@ -29,8 +28,8 @@ type budgetExchange struct {
 	holders connSet
 	// maxRevision is the highest of any report.
 	maxRevision uint64
-	// reduction is the lowest report that was a missed reduction on its arrival.
-	reduction wire.BudgetState
+	// lastChange is the last report that has entered the history. A standby loads its settings again when it becomes active.
+	lastChange wire.BudgetState
 }
 
 // budgetPeer is the origin of another shard.
@@ -58,51 +57,31 @@ func newBudgetExchange(server *Server) *budgetExchange {
 	return b
 }
 
-// newRevision returns a revision above those of own and of every report.
-func (s *Server) newRevision(own *settings) uint64 {
-	return max(own.getNextRevision(s.options.StartWallTime.Add(s.env.Now().Sub(s.startedAt))), s.exchange.maxRevision+1)
-}
-
 // GetKnownBudget returns the state for a holder to keep.
 func (s *Server) GetKnownBudget() wire.BudgetState {
-	if s.HasMissedReduction() {
-		return s.exchange.reduction
-	}
-	if s.isStandby() { // Its settings may be outdated.
+	switch {
+	case s.isStandby(): // Its settings may be outdated.
 		return wire.BudgetState{}
+	case !s.publisher.isVerified: // A changed configured budget is no change if this start ends here.
+		return s.budget.saved.history.getState()
+	default:
+		return s.budget.settings.history.getState()
 	}
-	return s.budget.settings.getFleetState(s.options.Shard)
 }
 
-// ReportBudget takes the state that a holder has kept, which is zero if it has none.
+// ReportBudget takes the state that a holder has kept, which is zero if it has none. A later and lower budget applies before it returns.
 func (s *Server) ReportBudget(state wire.BudgetState) {
-	b := s.exchange
-	if CheckFleetBudget(state.FleetBudget, s.options.Shard.GetCount()) != nil || state.Revision > math.MaxInt64 {
+	if CheckFleetBudget(state.FleetBudget, s.options.Shard.GetCount()) != nil || state.ConfiguredBudget < 0 || state.Revision > math.MaxInt64 {
 		return
 	}
-	b.maxRevision = max(b.maxRevision, state.Revision)
-	if b.isMissedReduction(state) && (!s.HasMissedReduction() || state.FleetBudget < b.reduction.FleetBudget) {
-		b.reduction = state
-	}
-	b.applyMissedReduction()
-}
-
-// HasMissedReduction reports whether a lower budget was reported, and is not yet applied.
-func (s *Server) HasMissedReduction() bool { return s.exchange.isMissedReduction(s.exchange.reduction) }
-
-// isMissedReduction ignores an override that a later change of this origin's configured budget has ended.
-// Equal revisions do not order two budgets, so the lower one holds.
-func (b *budgetExchange) isMissedReduction(state wire.BudgetState) bool {
-	own := &b.server.budget.settings
-	isEnded := state.ConfiguredBudget != own.configuredBudget && state.Revision <= own.configuredRevision
-	return state.FleetBudget > 0 && state.Revision >= own.revision && !isEnded && b.server.options.Shard.GetPart(state.FleetBudget) < own.budget
-}
-
-// applyMissedReduction waits for the log's head, because a start that the log refuses must change nothing.
-func (b *budgetExchange) applyMissedReduction() {
-	if s := b.server; s.HasMissedReduction() && !s.budget.isSaving && s.CheckReady() == nil && !s.drain.isStarted {
-		s.options.Logger.Warn("applying a lower budget that this origin has missed, or that a restore has undone", "fleet_budget", b.reduction.FleetBudget)
-		s.changeBudget(b.reduction.FleetBudget, b.reduction.Revision, func(error) {}) // An error ends the server.
+	s.exchange.maxRevision = max(s.exchange.maxRevision, state.Revision)
+	if next := s.budget.settings; next.appendReport(state) {
+		if next.getBudget() < s.budget.settings.getBudget() {
+			s.options.Logger.Warn("applying a lower budget that this origin has missed, or that a restore has undone", "fleet_budget", state.FleetBudget)
+		}
+		s.exchange.lastChange = state
+		s.changeSettings(next)
+		s.advanceBudget()
 	}
 }
 
@@ -132,7 +111,7 @@ func (b *budgetExchange) isBudgetUnknown() bool {
 	isAwaited := func(peer *budgetPeer) bool {
 		return !peer.hasReplied && (peer.link.IsFirstAttempt() || peer.link.IsConnected())
 	}
-	return b.server.HasMissedReduction() || len(b.server.shares.sessions) == 0 && slices.ContainsFunc(b.peers, isAwaited)
+	return len(b.server.shares.sessions) == 0 && slices.ContainsFunc(b.peers, isAwaited)
 }
 
 func (b *budgetExchange) handleTick() {
@@ -141,5 +120,4 @@ func (b *budgetExchange) handleTick() {
 			peer.link.Send(new(b.server.GetKnownBudget()))
 		}
 	}
-	b.applyMissedReduction()
 }

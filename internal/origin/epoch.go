@@ -74,7 +74,7 @@ func (p *publisher) observeHolder(holder wire.EpochHolder) (isCurrent bool) {
 		election.holder = holder
 	}
 	switch {
-	case holder.RunID == p.getRunID():
+	case holder.RunID == p.getRunID() && holder.Epoch > e.previousHolder.Epoch: // A lagging replica may report an earlier claim of this run.
 		if e.granted == 0 {
 			// A deposed leader's replies may have followed the claim, and a successor's too.
 			e.grantedAt, e.confirmedAt = p.server.env.Now(), min(e.confirmedAt, e.claimedAt)

@@ -51,8 +51,19 @@ func (p *publisher) mayPredecessorRead() bool {
 	return p.server.env.Now().Sub(p.epoch.grantedAt) < p.epoch.predecessorWait
 }
 
-// isOnlyReader is also true before the run's claim.
-func (s *Server) isOnlyReader() bool { return s.publisher == nil || !s.publisher.mayPredecessorRead() }
+// isOnlyReader is false until the log has shown whether there is a predecessor.
+func (s *Server) isOnlyReader() bool {
+	return s.publisher.isVerified && !s.publisher.mayPredecessorRead()
+}
+
+// invalidateResumableCopies applies in epoch 0, in which the log names no previous run. Once this run has
+// granted a share anew, a copy from before it must not start: it would resume that share for its earlier holder.
+func (s *Server) invalidateResumableCopies() {
+	if t := s.shares; s.publisher.epoch.granted == 0 && t.resumableRunID != 0 && t.hasNewGrant && !t.hasInvalidatedCopies {
+		t.hasInvalidatedCopies = true
+		s.requestBudgetRecord()
+	}
+}
 
 // finishPredecessorWait saves that the wait has ended, so that the next holder does not repeat it.
 func (p *publisher) finishPredecessorWait() {

@@ -105,7 +105,6 @@ func (s *Server) beginRun() error {
 }
 
 func (s *Server) loadBudget() (err error) {
-	s.options.Budget = s.configuredBudget
 	if s.shares.resumableRunID, err = s.startRun(); err != nil {
 		return fmt.Errorf("load the origin's settings: %w", err)
 	}

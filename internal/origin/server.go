@@ -108,8 +108,10 @@ type Server struct {
 	options  Options
 	// configuredBudget is the original of options.Budget.
 	configuredBudget int
-	metrics          *metrics
-	failure          error
+	// startRevision is that of configuredBudget in the history of the budget.
+	startRevision uint64
+	metrics       *metrics
+	failure       error
 
 	scanner        *scanner.Scanner
 	permitConsumer permitConsumer
@@ -143,7 +145,7 @@ func NewServer(env rpc.Env, backend OutboxStore, options Options) (*Server, erro
 // the backend. It then calls onSuccess in a turn. It must not overlap a call of saveSettings.
 func (s *Server) enableWrites(holder StoredHolder, onSuccess func()) {
 	var err error
-	encoded := wire.Append(nil, &s.budget.settings)
+	next := s.budget.settings
 	s.budget.isSaving, s.isBackendActive = true, true
 	isWritable := s.publisher.isVerified
 	s.env.Go(func() {
@@ -151,7 +153,7 @@ func (s *Server) enableWrites(holder StoredHolder, onSuccess func()) {
 			err = s.outbox.EnableWrites()
 		}
 		if err == nil {
-			err = s.options.Settings.SaveSettings(encoded)
+			err = s.options.Settings.SaveSettings(wire.Append(nil, &next))
 		}
 		if err == nil && holder.Epoch != 0 {
 			err = s.options.Epochs.SaveEpoch(holder)
@@ -160,12 +162,15 @@ func (s *Server) enableWrites(holder StoredHolder, onSuccess func()) {
 			err = s.getReplicated().Activate(holder.Epoch)
 		}
 	}, func() {
-		s.budget.isSaving = false
 		if err != nil {
 			s.fail(err)
-		} else {
-			onSuccess()
+			s.replyToBudgetRequests(err)
+			return
 		}
+		s.finishSave(next)
+		onSuccess()
+		s.exchange.announceChange()
+		s.advanceBudget()
 	})
 }
 
@@ -221,6 +226,7 @@ func (s *Server) HandleMessage(conn rpc.Conn, message wire.Message) {
 		if s.ReportBudget(message.Budget); s.mayGrantShares(conn, message) && !s.exchange.isBudgetUnknown() {
 			s.shares.isLimitedToResumed = s.publisher.mayPredecessorRead()
 			s.shares.handleQuery(conn, message)
+			s.invalidateResumableCopies()
 		}
 	default:
 		s.options.Logger.Warn("closed a connection that sent an unexpected message", "type", fmt.Sprintf("%T", message))
@@ -256,14 +262,14 @@ func (s *Server) handleTick() {
 	s.shares.handleTick()
 	s.permitConsumer.handleTick()
 	s.exchange.handleTick()
-	s.advanceLowering()
+	s.advanceBudget()
 	s.metrics.committedIndex.Set(float64(s.publisher.committed))
 	s.metrics.sequencedIndex.Set(float64(s.publisher.sequenced))
 }
 
 func (s *Server) handleSequenced() {
 	s.writer.acknowledgeWrites()
-	s.replyToBudgetChanges()
+	s.advanceBudget()
 	s.reader.replyToWaitingReads()
 }
 

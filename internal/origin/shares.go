@@ -65,6 +65,8 @@ type shareTable struct {
 	resumableRunID, suspendedRunID uint64
 	// isLimitedToResumed is set while an earlier run may still decode reads. No share is then granted or recalled.
 	isLimitedToResumed bool
+	// hasNewGrant is set once a share has been granted without a resumption. hasInvalidatedCopies follows it in epoch 0.
+	hasNewGrant, hasInvalidatedCopies bool
 	// resumeTicksLeft is positive while more holders are expected to resume.
 	resumeTicksLeft int
 	// moveTicksLeft is positive until the shares that have left a live session for another region are usable.
@@ -209,7 +211,7 @@ func (t *shareTable) assignShares() {
 		case !current.wasGranted && target.regionRank > 0 && target.ageTickCount < liveTickCount: // A nearer server may be about to connect.
 		case !current.wasGranted && t.resumeTicksLeft > 0 && !target.isHomeOf(index):
 		case current.holder == nil:
-			current.holder, current.wasGranted, target.needsState = target, true, true
+			current.holder, current.wasGranted, target.needsState, t.hasNewGrant = target, true, true, true
 		case current.holder != target && current.recallEpoch == 0 && t.startMove(index, target):
 			current.recallEpoch, current.holder.needsState = current.holder.sentEpoch+1, true
 		}

@@ -27,6 +27,8 @@ var ErrBudgetUnconfirmed = errors.New("the budget is saved, but a rollback would
 // BudgetRequest sets the fleet's budget, in key reads per second. An origin takes its shard's part.
 type BudgetRequest struct {
 	Budget int `json:"budget"`
+	// Revision orders the request among the changes of the budget, however late it arrives. With 0, its arrival does.
+	Revision uint64 `json:"revision,omitempty"`
 }
 
 // ExplainRequest asks what a plain read of Key would do now.

@@ -177,8 +177,8 @@ type Admission struct {
 
 // Origin is the status of the origin.
 type Origin struct {
-	// Budget is the limit in force, in key reads per second. TargetBudget is lower
-	// while a lowering is pending. ConfiguredBudget is the one that it may override.
+	// Budget is the limit in force, in key reads per second. TargetBudget differs
+	// while a change is pending. ConfiguredBudget is the one that it may override.
 	Budget           int    `json:"budget"`
 	TargetBudget     int    `json:"target_budget"`
 	ConfiguredBudget int    `json:"configured_budget"`
@@ -199,7 +199,9 @@ type Origin struct {
 	ActiveAddress string `json:"active_address,omitempty"`
 	// PreferredReplica is the one to which the origin returns. It is empty without standbys.
 	PreferredReplica string `json:"preferred_replica,omitempty"`
-	// IsBudgetAwaitingLog is set until the log can expose a copy of the origin's directory from before the last lowering.
+	// BudgetRevision is the highest that the origin has seen. It is nil in a release that accepts no BudgetRequest.Revision.
+	BudgetRevision *uint64 `json:"budget_revision,omitempty"`
+	// IsBudgetAwaitingLog is set until the log can expose a copy of the origin's directory from before the last change.
 	IsBudgetAwaitingLog bool `json:"is_budget_awaiting_log,omitempty"`
 	// KeyCount estimates the keys that have a value. It is 0 if that is unknown.
 	KeyCount uint64 `json:"key_count,omitempty"`

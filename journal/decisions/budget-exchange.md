@@ -18,6 +18,8 @@ The origin's use of the offset, and its special cases for an operator's change, 
 | Why does admission not merge the states of a 774188c origin? | They all have revision 0, so the lowest one won, and undid a raise once the origin was upgraded. Admission returns that origin's last state and offset, as that release did. |
 | Why not wait for every holder? | The origin does not know the nodes, and any wait delays misses after each crash. Holders redial every 250 ms, and a new share is unusable for 1 s. |
 
+[One ordered history](budget-history.md) has since replaced the judging of each report by itself, and the wait for the log before a report applies.
+
 **Tests.** `TestNodeKeepsALoweredBudgetThroughTwoRestores`, `TestRestoreOfAnEarlierLogKeepsALoweredBudget`, `TestCreateLogRaisesTheBudget` and `TestDatabaseKeepsTheBudget`.
 On real processes, `TestRestoreOfEveryDirectoryKeepsALoweredBudget` leaves only a node, a gateway, an admission server or the database, and then raises the budget.
 

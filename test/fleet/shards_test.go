@@ -137,7 +137,13 @@ func TestShardsNeverExceedTheFleetsBudget(t *testing.T) {
 	f.stopProcess("origin-s1")
 	f.expectResult(false, "(?s)in force in only some shards.*origin-s1", "budget", "400")
 	f.startProcess("origin-s1")
-	f.waitForOutput(`^budget 250 .*\nshard 0: budget 200 .*\nshard 1: budget 50 `, "budget")
+	f.waitForOutput(`^budget 400 .*\nshard 0: budget 200 .*\nshard 1: budget 200 `, "budget")
+
+	// No report raises shard 1 above its part of 601, the last budget that an operator gave it.
+	f.stopProcess("origin-s1")
+	f.expectResult(false, "(?s)in force in only some shards.*origin-s1", "budget", "800")
+	f.startProcess("origin-s1")
+	f.waitForOutput(`^budget 700 .*\nshard 0: budget 400 .*\nshard 1: budget 300 `, "budget")
 	f.waitForOutput("has reached only some shards", "status")
 	f.expectResult(true, `^budget 9,000 reads/s \(configured: 601\)`, "budget", "9000")
 

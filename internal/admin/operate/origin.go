@@ -9,6 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/status"
 )
@@ -39,9 +40,9 @@ func (o *Operator) FetchOrigins(ctx context.Context) (status.Origins, error) {
 // no common commit: each takes its part, and no part of a lower budget is higher. So wherever the
 // change stops, the parts sum to at most the higher of the two budgets (I6).
 func (o *Operator) SetBudget(ctx context.Context, budget int) (status.Origins, error) {
-	origins := make(status.Origins, o.countShards())
+	origins, startedAt := make(status.Origins, o.countShards()), time.Now()
 	err := o.runAtOrigins(ctx, func(member status.Member) (err error) {
-		if err := o.saveBudget(ctx, member, budget); err != nil {
+		if err := o.saveBudget(ctx, member, budget, startedAt); err != nil {
 			return err
 		}
 		origins[member.Shard], err = o.waitForBudget(ctx, member, o.countShards().GetShard(member.Shard).GetPart(budget))
@@ -53,10 +54,18 @@ func (o *Operator) SetBudget(ctx context.Context, budget int) (status.Origins, e
 	return origins, err
 }
 
-func (o *Operator) saveBudget(ctx context.Context, member status.Member, budget int) error {
+// saveBudget names the change's revision, so that a request which outlives its command cannot replace a later one.
+func (o *Operator) saveBudget(ctx context.Context, member status.Member, budget int, startedAt time.Time) error {
 	client := *o.Client
 	client.Timeout = saveTimeout
-	err := client.CallMember(ctx, http.MethodPut, member, status.BudgetPath, status.BudgetRequest{Budget: budget}, new(struct{}))
+	process, request := client.FetchProcess(ctx, member, false), status.BudgetRequest{Budget: budget}
+	if process.Origin == nil {
+		return errors.New(describeState(&process))
+	}
+	if last := process.Origin.BudgetRevision; last != nil && *last < wire.MaxBudgetRevision {
+		request.Revision = wire.GetNextBudgetRevision(*last, startedAt)
+	}
+	err := client.CallMember(ctx, http.MethodPut, member, status.BudgetPath, request, new(struct{}))
 	if refusal, isRefused := errors.AsType[*status.ReplyError](err); isRefused {
 		if refusal.Message == status.ErrBudgetUnconfirmed.Error() {
 			return nil // waitForBudget waits for the log.
@@ -85,6 +94,8 @@ func (o *Operator) waitForBudget(ctx context.Context, member status.Member, part
 			return "the budget is saved and in force, but a restore of the origin's directory would undo it until the log has recorded it", nil
 		case origin.Budget == part:
 			return "", nil
+		case origin.IsBudgetAwaitingLog:
+			return "the budget is saved, but is not yet in force, and the log has not recorded it", nil
 		default:
 			return "the budget is saved, and is in force one second after the admission servers confirm it", nil
 		}

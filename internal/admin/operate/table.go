@@ -192,9 +192,12 @@ func WriteBudgets(output io.Writer, origins status.Origins) {
 // describeBudget returns the budget and its use.
 func describeBudget(origin *status.Origin) string {
 	text := fmt.Sprintf("budget %s reads/s", formatCount(origin.Budget))
-	if origin.TargetBudget != origin.Budget {
+	switch {
+	case origin.TargetBudget > origin.Budget:
+		text += fmt.Sprintf(" (raising to %s)", formatCount(origin.TargetBudget))
+	case origin.TargetBudget < origin.Budget:
 		text += fmt.Sprintf(" (lowering to %s)", formatCount(origin.TargetBudget))
-	} else if origin.ConfiguredBudget != origin.Budget {
+	case origin.ConfiguredBudget != origin.Budget:
 		text += fmt.Sprintf(" (configured: %s)", formatCount(origin.ConfiguredBudget))
 	}
 	return text + fmt.Sprintf(", %s used in the last second (%d%%), %s rejected",

@@ -19,20 +19,10 @@ const (
 // exchangeBudget applies a reduction that only the slot's record knows, and then brings that record up to date.
 func (c *connector) exchangeBudget(ctx context.Context, runInTurn func(func(*host.Host)), conn *pgconn.PgConn, stored *storedSlotRecord) error {
 	next := stored.slotRecord
-	for hasMissedReduction := true; ; {
-		runInTurn(func(server *host.Host) {
-			server.ReportBudget(stored.budget)
-			if hasMissedReduction = server.HasMissedReduction(); !hasMissedReduction {
-				next.budget.Merge(server.GetKnownBudget())
-			}
-		})
-		if !hasMissedReduction {
-			break
-		}
-		if err := clock.Sleep(ctx, budgetPollInterval); err != nil {
-			return err
-		}
-	}
+	runInTurn(func(server *host.Host) {
+		server.ReportBudget(stored.budget)
+		next.budget.Merge(server.GetKnownBudget())
+	})
 	if next != stored.slotRecord {
 		if err := stored.replaceRecord(ctx, conn, next); err != nil {
 			return err

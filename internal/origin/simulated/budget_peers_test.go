@@ -55,7 +55,7 @@ func TestOriginAppliesAReductionThatItMissed(t *testing.T) {
 	for _, step := range []struct {
 		revision         uint64
 		budget, expected int
-	}{{4, 50, 200}, {6, 900, 200}, {7, 100, 100}} {
+	}{{4, 50, 200}, {6, 900, 900}, {5, 200, 900}, {7, 9000, 1200}, {8, 100, 100}} {
 		peer.state.Revision, peer.state.FleetBudget = step.revision, step.budget
 		if h.world.Run(time.Second); c.countPermits() != step.expected {
 			t.Fatalf("%+v: the session has %d permits", step, c.countPermits())
@@ -73,6 +73,15 @@ func TestOriginAppliesAReductionThatItMissed(t *testing.T) {
 	h.restartAndExpectPermits(100)
 }
 
+// The peer's start with the same configured budget says nothing about the override, which may have followed this origin's.
+func TestStartOfAPeerDoesNotEndAnOverride(t *testing.T) {
+	h := newHarness(t, 1)
+	peer := h.startPeer(wire.BudgetState{Revision: 5, FleetBudget: 200, ConfiguredBudget: 1200})
+	c := h.restartAndExpectPermits(200)
+	peer.state = wire.BudgetState{Revision: 6, FleetBudget: 1200, ConfiguredBudget: 1200}
+	c.expectPermitCount(200)
+}
+
 func TestStartingOriginWaitsForADistantPeer(t *testing.T) {
 	h := newHarness(t, 1)
 	peer := h.startPeer(wire.BudgetState{Revision: 5, FleetBudget: 200, ConfiguredBudget: 1200})
@@ -81,14 +90,13 @@ func TestStartingOriginWaitsForADistantPeer(t *testing.T) {
 }
 
 func TestSettingsOfFormatVersion2Load(t *testing.T) {
-	h := startHarness(t, nil)
+	h := startSecondShard(t, 1200)
 	sample, err := os.ReadFile("testdata/settings-v2")
 	requireNoError(t, err)
 	requireNoError(t, h.origin.database.SaveSettings(sample))
 	peer := h.startPeer(wire.BudgetState{})
 	h.restartAndExpectPermits(100)
-	// The sample is of one of two shards, whose part this origin takes for the whole.
-	if expected := (wire.BudgetState{Revision: 1_800_000_000_000, FleetBudget: 100, ConfiguredBudget: 1200}); peer.received != expected {
+	if expected := (wire.BudgetState{Revision: 1_800_000_000_000, FleetBudget: 200, ConfiguredBudget: 1200}); peer.received != expected {
 		t.Errorf("the origin sent %+v, expected %+v", peer.received, expected)
 	}
 }

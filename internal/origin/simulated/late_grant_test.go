@@ -52,3 +52,42 @@ func TestDelayedGrantIsNotConfirmedByADeposedLeader(t *testing.T) {
 		})
 	}
 }
+
+// claimRecorder reports holder, and keeps the claims without granting any.
+type claimRecorder struct {
+	conn   rpc.Conn
+	holder wire.EpochHolder
+	claims map[wire.OriginEpoch]wire.EpochHolder
+}
+
+func (*claimRecorder) HandleClose(rpc.Conn, error) {}
+
+func (l *claimRecorder) HandleMessage(conn rpc.Conn, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.EpochQuery:
+		conn.Send(&wire.EpochReply{SentAt: message.SentAt, Head: keyspace.Offset{LogID: testLogID}, AcceptsClaims: true, Holder: l.holder})
+	case *wire.EpochClaim:
+		l.conn, l.claims[message.Holder.Epoch] = conn, message.Holder
+	}
+}
+
+// The run's first claim succeeded unseen, another origin took epoch 2, and the run has claimed again.
+func TestLaggingReportOfAnEarlierClaimLeavesTheEpoch(t *testing.T) {
+	h, leader := newHarness(t, 1), &claimRecorder{claims: map[wire.OriginEpoch]wire.EpochHolder{}}
+	h.options.Logs = h.options.Logs[:1]
+	h.replicaProcesses[0].Listen(leader)
+	h.startOrigin()
+	h.waitUntil(time.Second, "the first claim", func() bool { return len(leader.claims) == 1 })
+	leader.holder = wire.EpochHolder{Epoch: 2, RunID: 2, Address: "copy:1"}
+	h.waitUntil(time.Second, "the second claim", func() bool { return len(leader.claims) == 2 })
+	leader.holder = leader.claims[3]
+	h.waitUntilReady()
+	h.replicaProcesses[0].Do(func() {
+		for _, holder := range []wire.EpochHolder{leader.claims[1], {Epoch: 2, RunID: 2, Address: "copy:1"}} {
+			leader.conn.Send(&wire.PublishState{Committed: keyspace.Offset{LogID: testLogID}, Holder: holder})
+		}
+	})
+	if h.world.Run(time.Second); h.origin.GetEpoch() != 3 || h.failure != nil {
+		t.Errorf("the epoch is %d and the failure is %v, expected 3 and none", h.origin.GetEpoch(), h.failure)
+	}
+}

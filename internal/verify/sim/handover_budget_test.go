@@ -1,15 +1,12 @@
 package sim
 
 import (
-	"errors"
-	"strings"
 	"testing"
 	"time"
 
 	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/dataset"
 	"example.com/lodestar/internal/verify/history"
-	"example.com/lodestar/internal/verify/knownissue"
 )
 
 // budgetScenario starts in a ready fleet with one standby. sendMisses runs the world for a duration, with more misses than the budget allows.
@@ -92,8 +89,8 @@ func TestLoweringWaitsForThePredecessorsReads(t *testing.T) {
 	})
 }
 
-// A stalled stream keeps a raise out of the log, and the active replica is killed after it has used the added permits.
-func TestAuditDatesARestoredBudgetAfterThePredecessorsReads(t *testing.T) {
+// A stalled stream keeps a raise out of the log, and the active replica is killed under more misses than the earlier budget allows.
+func TestRaiseThatAFailoverUndoesAddsNoReads(t *testing.T) {
 	t.Parallel()
 	c := buildBudgetConfig()
 	c.Budget, c.Dataset.Items, c.Preload, c.OriginLatency = 12, 1000, -1, 0
@@ -108,12 +105,7 @@ func TestAuditDatesARestoredBudgetAfterThePredecessorsReads(t *testing.T) {
 		s.fleet.restartMachine(shard.origin, 3*time.Second)
 		s.world.Run(3 * time.Second)
 	})
-	var symptom error
-	for _, violation := range result.Violations {
-		if !strings.Contains(violation.Description, "origin reads from") || !strings.HasSuffix(violation.Description, "exceed the budget of 12") {
-			t.Fatal(result)
-		}
-		symptom = errors.New(violation.Description)
+	if len(result.Violations) > 0 {
+		t.Error(result)
 	}
-	knownissue.ExpectFailure(t, symptom)
 }

@@ -58,8 +58,10 @@ func (i *faultInjector) injectBudgetChange(f fault) string {
 // budgetRequests holds the budgets that one shard was given.
 type budgetRequests struct {
 	// acknowledged is 0 until a change succeeds.
-	acknowledged   int
+	acknowledged int
+	// unacknowledged holds the later requests, and requestCount counts all.
 	unacknowledged []int
+	requestCount   int
 }
 
 func (i *faultInjector) requestBudget(s *shard, budget int) {
@@ -70,18 +72,21 @@ func (i *faultInjector) requestBudget(s *shard, budget int) {
 	p.Schedule(0, func() {
 		// A crash may follow the save and precede the reply.
 		requests.unacknowledged = append(requests.unacknowledged, budget)
+		requests.requestCount++
+		rank := requests.requestCount
 		p.originServer.SetBudget(i.getFleetBudget(budget), func(err error) {
 			if err == nil {
 				i.count("origin: budget changed")
-				index := slices.Index(requests.unacknowledged, budget)
-				requests.acknowledged, requests.unacknowledged = budget, slices.Delete(requests.unacknowledged, index, index+1)
+				if firstLater := len(requests.unacknowledged) - (requests.requestCount - rank); firstLater > 0 {
+					requests.acknowledged, requests.unacknowledged = budget, requests.unacknowledged[firstLater:]
+				}
 			}
 		})
 	})
 }
 
 // listWrongBudget reports a budget in force other than the last one that was
-// acknowledged, or one whose result is unknown.
+// acknowledged, or a later one whose result is unknown.
 func (i *faultInjector) listWrongBudget() (problems []string) {
 	for index, s := range i.fleet.shards {
 		m := s.findActiveOrigin()
