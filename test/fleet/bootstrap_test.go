@@ -110,7 +110,7 @@ func TestConcurrentBootstrapsCreateOneLogForEachShard(t *testing.T) {
 	f.loseVolumes(f.selectMachines("log-s0-0", "origin-s1-1")...)
 	f.expectOutput(unchangedOutput, "bootstrap", unexpiredFlag)
 	f.waitUntilReady()
-	f.expectOutput("budget 500 ", "budget")
+	f.expectBudget(500)
 	f.expectValue("a", "written")
 	f.expectValue("b", "written")
 
@@ -145,7 +145,7 @@ func TestInterruptedCreationsContinue(t *testing.T) {
 		return err
 	})
 	f.expectValue("a", "written")
-	f.expectOutput("budget 700 ", "budget")
+	f.expectBudget(700)
 }
 
 // Replicas that have served must not become first members again while another still has its plan.
@@ -218,7 +218,7 @@ func TestCreateLogContinuesFromTheLastActiveReplica(t *testing.T) {
 	f.runCommand("create-log", "--budget=900")
 	f.waitUntilReady()
 	f.expectValue("a", "after the failover")
-	f.expectOutput("budget 900 ", "budget")
+	f.expectBudget(900)
 
 	f.runCommand("promote-origin", "origin-2")
 	f.loseVolumes(f.selectMachines("log", "origin-2")...)
@@ -253,5 +253,5 @@ func TestBootstrapRefusesADatabaseThatAFleetHasUsed(t *testing.T) {
 	f.runCommand("create-log", "--budget=200", "--adopt-slot")
 	f.waitUntilReady()
 	f.expectValue("price:{1}", "12")
-	f.expectOutput("budget 200 ", "budget")
+	f.expectBudget(200)
 }

@@ -115,7 +115,8 @@ func TestRestoredOriginDirectoryKeepsALoweredBudget(t *testing.T) {
 	startLodestar(t, "create-log", "--dir", f.directory).expectExit("repeat with --budget N")
 	runLodestar(t, "create-log", "--dir", f.directory, "--budget=100")
 	startUp(t, f.directory, flags...)
-	f.expectResult(true, `^budget 100 `, "budget")
+	f.expectResult(true, `^budget (100 |.*\(lowering to 100\))`, "budget")
+	f.waitForOutput(`^budget 100 `, "budget")
 }
 
 func TestLoweredBudgetIsConfirmedOnlyOnceItIsInTheLog(t *testing.T) {

@@ -161,3 +161,16 @@ func (f *emptyFleet) expectOutput(expected string, arguments ...string) {
 		f.t.Fatalf("%v printed %q, expected %q", arguments, output, expected)
 	}
 }
+
+// expectBudget requires a target of expected at once, and waits until it is in force, which readiness does not imply.
+func (f *emptyFleet) expectBudget(expected int) {
+	f.t.Helper()
+	waitUntil(f.t, fmt.Sprintf("the budget %d is in force", expected), func() bool {
+		output := f.runCommand("budget")
+		isInForce := strings.Contains(output, fmt.Sprintf("budget %d ", expected))
+		if !isInForce && !strings.Contains(output, fmt.Sprintf("(lowering to %d)", expected)) {
+			f.t.Fatalf("budget printed %q, expected %d", output, expected)
+		}
+		return isInForce
+	})
+}
