@@ -84,10 +84,15 @@ func (s *Server) startRun() (previousRunID uint64, err error) {
 	}
 	if s.startRevision == 0 {
 		s.startRevision = previous.getNextRevision(s.options.StartWallTime)
+		s.isConfiguredBudgetChanged = previous.configuredBudget != 0 && previous.configuredBudget != s.configuredBudget
 	}
 	current := previous
+	revision := s.startRevision
+	if !s.isConfiguredBudgetChanged && s.options.Shard.GetPart(s.configuredBudget) > previous.getBudget() {
+		revision = 0 // A clock alone does not show that a standby's setting is later than another replica's lower one.
+	}
 	current.runID = s.runID
-	current.setConfiguredBudget(s.configuredBudget, s.startRevision)
+	current.setConfiguredBudget(s.configuredBudget, revision)
 	current.appendReport(s.exchange.lastChange)
 	budget := current.getBudget()
 	isOverridden := budget != s.options.Shard.GetPart(current.configuredBudget)

@@ -109,9 +109,11 @@ type Server struct {
 	// configuredBudget is the original of options.Budget.
 	configuredBudget int
 	// startRevision is that of configuredBudget in the history of the budget.
-	startRevision uint64
-	metrics       *metrics
-	failure       error
+	// isConfiguredBudgetChanged is set if the store had another one when the process started.
+	startRevision             uint64
+	isConfiguredBudgetChanged bool
+	metrics                   *metrics
+	failure                   error
 
 	scanner        *scanner.Scanner
 	permitConsumer permitConsumer

@@ -224,3 +224,24 @@ func TestCopyInEpoch0IsRefusedOnceItsSharesHaveMoved(t *testing.T) {
 		t.Errorf("the copy's failure is %v, expected ErrBehindLog", h.failure)
 	}
 }
+
+// The standby has started before the change of the setting, by any clock but its own.
+func TestFailoverToAnOutdatedSettingKeepsTheLowerBudget(t *testing.T) {
+	for _, clockError := range []time.Duration{0, time.Hour} {
+		replicas := startReplicas(t, 64)
+		first, standby := replicas[0], replicas[1]
+		standby.stopOrigin()
+		standby.options.GetWallTime = func() time.Time { return first.options.GetWallTime().Add(clockError) }
+		standby.startOrigin()
+		standby.waitUntilAvailable()
+		first.stopOrigin()
+		standby.waitUntilActive(2 * time.Second)
+		first.options.Budget = 100
+		first.startOrigin()
+		first.waitUntilActive(15 * time.Second)
+		first.world.Run(2 * time.Second)
+		first.stopOrigin()
+		standby.waitUntilActive(2 * time.Second)
+		standby.awaitPermits().expectPermitCount(100)
+	}
+}
