@@ -29,6 +29,8 @@ type decoder struct {
 	current     *transaction
 	// described is the relation of the last Relation message, until the next other message.
 	described *pglogrepl.RelationMessage
+	// unchecked ends with the last commit that described a table.
+	unchecked *sourceChain
 	// streams holds the transactions that are sent before their commits. current is one of them while isInStream is set.
 	streams    map[transactionID]*transaction
 	isInStream bool
@@ -134,6 +136,13 @@ func (d *decoder) commitTransaction(ctx context.Context) error {
 	if d.current = nil; !t.isMarker && !t.HasWrites() && t.observations.isEmpty() {
 		d.sink.Abort(t.Transaction)
 		return nil
+	}
+	// The sources of a repeated transaction were checked when it was applied.
+	if len(t.observations.sources) > 0 && !t.IsRepeated() {
+		d.unchecked = &sourceChain{t.observations.sources, d.unchecked}
+	}
+	if !t.observations.isEmpty() {
+		t.observations.unchecked = d.unchecked
 	}
 	return d.sink.Commit(ctx, t.Transaction)
 }

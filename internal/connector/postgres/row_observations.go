@@ -16,6 +16,8 @@ type rowObservations struct {
 	bindings []*binding
 	// sources lists the tables that pgoutput described, as it does before a table's first change and after any DDL on it.
 	sources []rowSource
+	// unchecked is the end of the stream's sourceChain at the commit. It is nil for a transaction without rows.
+	unchecked *sourceChain
 	// incompleteIDs lists the tables that were truncated, or of which a change lacked its key.
 	incompleteIDs []uint32
 	// labels is the set of the enum labels in its rows.
@@ -26,6 +28,22 @@ type rowObservations struct {
 type rowSource struct {
 	relation *pglogrepl.RelationMessage
 	rootID   uint32
+}
+
+// sourceChain links the sources of a stream's commits, latest first, until a check takes them. A change does not name its partition, so it
+// may rely on any earlier description, also on that of a commit that it overtakes. Only the applier accesses a link once that is queued.
+type sourceChain struct {
+	sources  []rowSource
+	previous *sourceChain
+}
+
+// takeSources empties the chain from c on, and returns what it held.
+func (c *sourceChain) takeSources() (sources []rowSource) {
+	for c != nil {
+		link := *c
+		sources, *c, c = append(sources, link.sources...), sourceChain{}, link.previous
+	}
+	return sources
 }
 
 func addOnce[T comparable](list *[]T, element T) {
@@ -57,10 +75,12 @@ func (o *rowObservations) isEmpty() bool {
 
 // appendGaps appends a gap for each family that the transaction id, which has ended in seen, may have changed otherwise than as decoded.
 func (o *rowObservations) appendGaps(gaps []gap, id transactionID, trackers []*tableTracker, seen *transactionSnapshot, families cdc.Families) []gap {
+	unchecked := o.unchecked.takeSources()
 	for _, t := range trackers {
 		switch {
 		case t.family == nil:
-		case slices.ContainsFunc(o.sources, func(source rowSource) bool { return !source.fitsFamily(t, id, seen) }):
+		case slices.ContainsFunc(unchecked, func(source rowSource) bool { return !source.fitsFamily(t) }),
+			slices.ContainsFunc(o.sources, func(source rowSource) bool { return !source.fitsFamily(t) || source.mayBeCreatedBy(id, t, seen) }):
 			gaps = append(gaps, gap{t, scopePublication, "a change to " + t.family.TableName + " had another partition or replica identity than the catalogs, or created its partition"})
 		case t.phase != phaseReadable:
 		case !o.hasCurrentLabels(t):
@@ -74,14 +94,16 @@ func (o *rowObservations) appendGaps(gaps []gap, id transactionID, trackers []*t
 	return gaps
 }
 
-func (s *rowSource) fitsFamily(t *tableTracker, id transactionID, seen *transactionSnapshot) bool {
+// mayBeCreatedBy is true for a partition of t that the transaction id, or one of its subtransactions, created. It can then be truncated without a trace.
+func (s *rowSource) mayBeCreatedBy(id transactionID, t *tableTracker, seen *transactionSnapshot) bool {
+	member := t.table.FindMember(s.relation.RelationID)
+	return member != nil && member.IsPartition && transactionID(member.CreatorID)-id < seen.xmax-id
+}
+
+func (s *rowSource) fitsFamily(t *tableTracker) bool {
 	member := t.table.FindMember(s.relation.RelationID)
 	if member == nil {
 		return s.rootID != t.table.ID
-	}
-	// A partition that the transaction, or one of its subtransactions, created can be truncated without a trace.
-	if creatorID := transactionID(member.CreatorID); member.IsPartition && creatorID-id < seen.xmax-id {
-		return false
 	}
 	for _, name := range t.family.ListIdentityColumns() {
 		if !hasIdentityColumn(s.relation, name) {

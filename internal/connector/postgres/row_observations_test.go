@@ -91,3 +91,22 @@ func TestDefaultThatJSONBAcceptsKeepsItsStoredDefinition(t *testing.T) {
 		f.expectQueryResult("SELECT to_jsonb(a) @> $$"+field.Definition+"$$ FROM pg_attribute a WHERE attrelid = 'products'::regclass AND attname = '"+field.Name+"'", "t")
 	}
 }
+
+// pgoutput describes the partition once, with the commit that stays invisible.
+func TestLaterCommitIsCheckedAgainstTheDescriptionInAnInvisibleOne(t *testing.T) {
+	f := startFleet(t, `CREATE TABLE stock (id int, site int, sku text NOT NULL, quantity int, PRIMARY KEY (id, site), UNIQUE (sku, site)) PARTITION BY LIST (site);
+		CREATE TABLE stock_1 PARTITION OF stock FOR VALUES IN (1)`, config.PostgresTable{Keys: "stock:<sku>:<site>", Table: "stock", ValueColumn: "quantity"})
+	f.expectValue("stock:a:1", absent)
+	f.execute("CREATE TABLE stock_2 PARTITION OF stock FOR VALUES IN (2)")
+	makeVisible := f.commitInvisibly("INSERT INTO stock VALUES (1, 2, 'other', 5)")
+	f.execute("INSERT INTO stock VALUES (2, 2, 'old', 6)")
+	f.execute("UPDATE stock SET sku = 'new' WHERE id = 2")
+	f.awaitMarkers()
+	if row, err := f.readAtOrigin("stock:old:2"); !strings.Contains(fmt.Sprint(err), "identity of public.stock_2") {
+		t.Fatalf("the former key is %q with the error %v, expected a refusal that names the partition", row.Value, err)
+	}
+	makeVisible()
+	f.setUpDatabase()
+	f.expectValue("stock:old:2", absent)
+	f.expectValue("stock:new:2", "6")
+}
