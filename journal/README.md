@@ -7,6 +7,7 @@
 
 | File | Subject |
 | --- | --- |
+| [postgres-lock-budget.md](decisions/postgres-lock-budget.md) | Keeping reads within a share of PostgreSQL's lock table |
 | [prior-art.md](decisions/prior-art.md) | Version fencing, coalescing and leases; why the log carries values |
 | [baseline.md](decisions/baseline.md) | The commit that later versions are measured against |
 | [first-release-figures.md](decisions/first-release-figures.md) | Every figure of the first release, with its conditions |
@@ -242,6 +243,7 @@
 | [postgres-identity-override.md](defects/postgres/postgres-identity-override.md) | SET overrode GENERATED ALWAYS |
 | [postgres-invisible-commits-deadlock.md](defects/postgres/postgres-invisible-commits-deadlock.md) | Commits that waited for a standby deadlocked the origin |
 | [postgres-json-default.md](defects/postgres/postgres-json-default.md) | A column default stopped every family |
+| [postgres-lock-table.md](defects/postgres/postgres-lock-table.md) | A few misses filled PostgreSQL's lock table |
 | [postgres-lock-waits-add-up.md](defects/postgres/postgres-lock-waits-add-up.md) | Lock waits added up and failed other tables' writes |
 | [postgres-locked-catalog-row.md](defects/postgres/postgres-locked-catalog-row.md) | A former lock of a catalog row refused a family |
 | [postgres-locked-partition.md](defects/postgres/postgres-locked-partition.md) | A lock on one partition failed other tables' writes |
@@ -249,6 +251,7 @@
 | [postgres-login-with-another-role.md](defects/postgres/postgres-login-with-another-role.md) | A login with another role could not see its own backends |
 | [postgres-incomplete-failover.md](defects/postgres/postgres-incomplete-failover.md) | The origin left the current primary for the one that it had replaced |
 | [postgres-overtaken-description.md](defects/postgres/postgres-overtaken-description.md) | A renamed row stayed fresh while another commit waited for a standby |
+| [postgres-partial-index-estimates.md](defects/postgres/postgres-partial-index-estimates.md) | The planner read rows to cost a partial index |
 | [postgres-promotion-to-an-earlier-timeline.md](defects/postgres/postgres-promotion-to-an-earlier-timeline.md) | A standby that was promoted to an earlier timeline counted as a former primary |
 | [postgres-report-during-a-promotion.md](defects/postgres/postgres-report-during-a-promotion.md) | A standby's report during its promotion showed a former primary |
 | [postgres-standby-left-the-set.md](defects/postgres/postgres-standby-left-the-set.md) | A promoted standby left the origin's set without a withdrawal |

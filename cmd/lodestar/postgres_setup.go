@@ -111,7 +111,7 @@ func (c *postgresSetupCommand) solveProblems(ctx context.Context, database *conf
 		}
 	}
 	switch {
-	case len(problems) == 0:
+	case len(problems.OmitNotes()) == 0:
 		return err
 	case !problems.HasStatements():
 		return errors.New("the database is not ready: first solve each problem above that has no statement")

@@ -111,8 +111,10 @@ func TestReadsOfEveryTableShapeStayWithinTheirPermits(t *testing.T) {
 				t.Errorf("a lookup of %s has %d rows, expected %d", shape.Name, rowCount, len(batch))
 			}
 		}
-		if rowCount := expectReadsAtMost("pruned lookup", 5, family.BuildPrunedLookup(scanned[:5], 0)); rowCount != 5 {
-			t.Errorf("a pruned lookup of %s has %d rows, expected 5", shape.Name, rowCount)
+		for _, query := range []mapping.Statement{family.BuildPrunedLookup(scanned[:5], 0), family.BuildUnlockedLookup(scanned[:5], 0)} {
+			if rowCount := expectReadsAtMost("pruned lookup", 5, query); rowCount != 5 {
+				t.Errorf("a pruned lookup of %s has %d rows, expected 5", shape.Name, rowCount)
+			}
 		}
 		for column := range scanned[0] {
 			missing := slices.Clone(scanned[0])

@@ -75,13 +75,23 @@ type tableReader struct {
 
 // CountOverhead implements cdc.TableReader.
 func (r *tableReader) CountOverhead(ctx context.Context) (int, error) {
+	release, err := r.connector.reserveLocks(ctx, r.family, r.family.LockCounts.Table)
+	if err != nil {
+		return 0, err
+	}
+	defer release()
 	overhead, err := r.countOverhead(ctx)
 	return overhead, classifyError(r.family, err)
 }
 
 // ReadPage implements cdc.TableReader.
 func (r *tableReader) ReadPage(ctx context.Context, rowCount int, visit func(origin.Write)) (isLast bool, _ error) {
-	isLast, err := r.readPage(ctx, rowCount, func(texts [][]byte) {
+	release, err := r.connector.reserveLocks(ctx, r.family, r.family.LockCounts.Table)
+	if err != nil {
+		return false, err
+	}
+	defer release()
+	isLast, err = r.readPage(ctx, rowCount, func(texts [][]byte) {
 		state := r.family.BuildWrite(texts)
 		r.connector.checkRowPlacement(r.family, state.Key)
 		visit(state)

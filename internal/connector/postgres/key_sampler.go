@@ -14,16 +14,21 @@ func (r *reader) SampleKeys(family *cdc.Family, rowCount int) (keys [][]byte, _ 
 	if err := r.selectLockTimeout(false); err != nil {
 		return nil, err
 	}
+	f := getMapping(family)
+	release, err := r.session.reserveLocks(r.session.ctx, f, f.LockCounts.Table)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	ctx, cancel := context.WithTimeout(r.session.ctx, statementTimeout)
 	defer cancel()
-	f := getMapping(family)
 	result := r.catalog.conn.ExecParams(ctx, f.BuildSample(rowCount), nil, nil, nil, nil)
 	for result.NextRow() {
 		if key := f.BuildKey(result.Values()); key != nil {
 			keys = append(keys, key)
 		}
 	}
-	_, err := result.Close()
+	_, err = result.Close()
 	if hasCode(err, codeInsufficientPrivilege) {
 		err = fmt.Errorf("%w; random rows need GRANT SELECT (ctid) ON %s", err, f.TableName)
 	}

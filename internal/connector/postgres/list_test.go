@@ -186,10 +186,12 @@ func TestListsOfEveryTableShapeStayWithinTheirPermits(t *testing.T) {
 		}
 		f.requireNoError(json.Unmarshal([]byte(f.execute(fmt.Sprintf(`SELECT json_object_agg(key, count) FROM (SELECT concat_ws(':', '%s', %s) AS key, count(*) FROM %s GROUP BY 1) lists`,
 			settings.GetFamily(), []string{"site", "site, size"}[index%2], shape.Name))), &expectedCounts))
-		for step, rowLimit := range []int{1, 50, 1000, 1, 50, 1000} {
+		for step, rowLimit := range []int{1, 50, 1000, 1, 50, 1000, 1, 50, 1000} {
 			var rows []origin.Write
 			lookup := family.BuildListLookup(keys, rowLimit)
-			if step >= 3 {
+			if step >= 6 {
+				lookup = family.BuildUnlockedLookup(keys, rowLimit)
+			} else if step >= 3 {
 				lookup = family.BuildPrunedLookup(keys, rowLimit)
 			}
 			readCount := f.countRowsRead(catalog, shape.HasDeadRows(), func() {

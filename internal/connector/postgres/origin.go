@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/origin/cdc"
@@ -49,6 +51,8 @@ type connector struct {
 	decodeFailures, writeFailures *cdc.FamilyFailures
 	// misplacedRowLogTimes maps the name of a table to the time.Time of its last warning.
 	misplacedRowLogTimes sync.Map
+	// wideReads admits one read that exceeds a connection's share of the server's lock table.
+	wideReads *semaphore.Weighted
 	// slotRecord is what the database last had. It is nil until a session has claimed the slot.
 	slotRecord atomic.Pointer[slotRecord]
 	// session is nil while there is none.
@@ -74,7 +78,7 @@ func Start(env *rpc.Loop, options host.Options, settings *config.Postgres) (*Ori
 	}
 	c := &connector{
 		config: settings, replicaIndex: options.ReplicaIndex, lineage: &lineageStore{store: store}, store: store, logger: options.Logger, metrics: newMetrics(options.Registerer),
-		families:       &trackerSet{logger: options.Logger},
+		families: &trackerSet{logger: options.Logger}, wideReads: semaphore.NewWeighted(1),
 		decodeFailures: cdc.NewFamilyFailures(task.System{}), writeFailures: cdc.NewFamilyFailures(task.System{}),
 	}
 	c.standbyPolicy.Store(policy)

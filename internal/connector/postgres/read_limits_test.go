@@ -153,3 +153,34 @@ func TestQueryLeavesEachValueOverTheLimitInTheServer(t *testing.T) {
 		})
 	}
 }
+
+// To estimate a predicate at an end of the histogram, the planner reads the table's first or last row.
+func TestLookupReadsNoRowToPlanAPartialIndex(t *testing.T) {
+	const partitions = "; CREATE TABLE @_0 PARTITION OF @ FOR VALUES WITH (modulus 2, remainder 0); CREATE TABLE @_1 PARTITION OF @ FOR VALUES WITH (modulus 2, remainder 1)"
+	var schema string
+	var tables []config.PostgresTable
+	for index, shape := range []struct{ key, partitioning string }{
+		{"id", ""}, {"id, site", ""}, {"id", "PARTITION BY HASH (id)" + partitions}, {"id, site", "PARTITION BY HASH (id)" + partitions}, {"id, site", "PARTITION BY HASH (id, site)" + partitions},
+	} {
+		name := fmt.Sprint("items_", index)
+		schema += strings.ReplaceAll("CREATE TABLE @ (id int, site int, sku text, PRIMARY KEY ("+shape.key+")) "+shape.partitioning+
+			"; INSERT INTO @ SELECT id, 1, id FROM generate_series(1, 1000) id; CREATE INDEX ON @ (sku) WHERE id > 1000; CREATE INDEX ON @ (id) WHERE id > 1001; ANALYZE @;"+
+			"INSERT INTO @ SELECT id, 1, id FROM generate_series(1001, 1010) id;", "@", name)
+		tables = append(tables, config.PostgresTable{Keys: name + ":<" + strings.ReplaceAll(shape.key, ", ", ">:<") + ">", Table: name, ValueColumn: "sku"})
+	}
+	f := newFleet(t, schema, "autovacuum = off").start(tables...)
+	catalog := f.openRowReader()
+	for _, table := range tables {
+		family := f.awaitFamily(table.Table)
+		var keys [][]string
+		for _, id := range []string{"1005", "1006", "1007"} {
+			keys = append(keys, []string{id, "1"}[:len(family.GetKeyFields())])
+			for _, query := range []mapping.Statement{family.BuildLookup(keys), family.BuildPrunedLookup(keys, 0)} {
+				readCount := f.countRowsRead(catalog, false, func() { f.requireNoError(catalog.queryRows(t.Context(), family, query, func([][]byte) {})) })
+				if readCount != len(keys) {
+					t.Errorf("a lookup of %d keys of %s read %d rows, expected one for each", len(keys), table.Keys, readCount)
+				}
+			}
+		}
+	}
+}

@@ -12,10 +12,10 @@ import (
 
 // rowSettings are for each connection that reads mapped tables. Without sorts, a query needs the key's index. One that waits
 // for its table's lock delays the other families' keys in its batch, and holds permits of the present budget and process (I6).
-// With the default costs, the planner prefers a partial key index to any other.
+// With the default costs, the planner prefers a partial key index to any other. A generic plan would lock every partition.
 var rowSettings = extendQuerySettings(map[string]string{
 	"lock_timeout": "25ms", "enable_sort": "off", "enable_incremental_sort": "off",
-	"random_page_cost": "4", "cpu_operator_cost": "0.0025",
+	"plan_cache_mode": "force_custom_plan", "random_page_cost": "4", "cpu_operator_cost": "0.0025",
 })
 
 var readSettings = mergeSettings(map[string]string{"statement_timeout": "1500ms"}, rowSettings)
@@ -68,12 +68,19 @@ func (r *reader) ReadKeys(query cdc.KeyQuery, visit func(origin.Write)) (cdc.Sna
 	if err := r.selectLockTimeout(query.IsRetry); err != nil {
 		return nil, err
 	}
+	f := getMapping(query.Family)
+	release, err := r.session.reserveLocks(r.session.ctx, f, f.LockCounts.Key)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	ctx, cancel := context.WithTimeout(r.session.ctx, statementTimeout)
 	defer cancel()
-	f := getMapping(query.Family)
 	var lookup mapping.Statement
 	switch {
 	case query.IsRetry:
+		lookup = f.BuildUnlockedLookup(query.Keys, query.MaxRowCount)
+	case f.LockCounts.Table > r.session.getLockShare(f):
 		lookup = f.BuildPrunedLookup(query.Keys, query.MaxRowCount)
 	case f.IsList():
 		lookup = f.BuildListLookup(query.Keys, query.MaxRowCount)
@@ -92,17 +99,28 @@ func (r *reader) CountPageOverhead(family *cdc.Family, lastKey []string) (int, e
 	if err := r.selectLockTimeout(false); err != nil {
 		return 0, err
 	}
-	overhead, err := r.catalog.countPageOverhead(r.session.ctx, getMapping(family), lastKey)
-	return overhead, classifyError(getMapping(family), err)
+	f := getMapping(family)
+	release, err := r.session.reserveLocks(r.session.ctx, f, f.LockCounts.Table)
+	if err != nil {
+		return 0, err
+	}
+	defer release()
+	overhead, err := r.catalog.countPageOverhead(r.session.ctx, f, lastKey)
+	return overhead, classifyError(f, err)
 }
 
 // ReadPage implements cdc.Reader.
 func (r *reader) ReadPage(query cdc.PageQuery, visit func(origin.Write) bool) ([]string, error) {
+	f := getMapping(query.Family)
+	release, err := r.session.reserveLocks(r.session.ctx, f, f.LockCounts.Table)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	ctx, cancel := context.WithTimeout(r.session.ctx, statementTimeout)
 	defer cancel()
-	f := getMapping(query.Family)
 	lastKey, isKept := make([]string, len(f.GetKeyFields())), true
-	err := r.catalog.queryRows(ctx, f, f.BuildPage(query.LastKey, query.RowCount), func(texts [][]byte) {
+	err = r.catalog.queryRows(ctx, f, f.BuildPage(query.LastKey, query.RowCount), func(texts [][]byte) {
 		if !isKept {
 			return
 		}

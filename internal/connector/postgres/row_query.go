@@ -42,6 +42,9 @@ func (c *catalogReader) queryColumns(ctx context.Context, f *mapping.Family, que
 	batch.ExecParams(f.BuildDescription(), nil, nil, nil, nil)
 	batch.ExecParams(query.Text, query.Arguments, query.Types, nil, nil)
 	names := []string{f.Settings.Table}
+	if c.known[f.Settings.Table] == nil {
+		c.known[f.Settings.Table] = f.Table // To describe thousands of partitions can take longer than statement_timeout.
+	}
 	c.addRequest(batch, names)
 	results := c.conn.ExecBatch(ctx, batch)
 	isExpectedSource := false

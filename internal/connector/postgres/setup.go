@@ -150,6 +150,7 @@ func checkFamily(ctx context.Context, catalog *catalogReader, seen *observation,
 	setup.OtherPublications, setup.InvalidIndexes = access.OtherPublications, access.InvalidIndexes
 	_, tableProblems := mapping.NewFamily(family, table, setup)
 	problems.Add(tableProblems...)
+	mapping.CheckLocks(family, table, problems)
 	if tableProblems.HasStatements() {
 		table.AdviseGeneratedColumns(problems, &setup, readColumns)
 	}
@@ -171,7 +172,7 @@ func ApplyStatements(ctx context.Context, settings *config.Postgres, adminURL st
 	var concurrent, advisory []string
 	// A statement that waits for a table's lock blocks every later query of the table.
 	required := []string{"SET lock_timeout = '2s'", "BEGIN"}
-	for _, problem := range problems {
+	for _, problem := range problems.OmitNotes() {
 		switch {
 		case problem.Statement == "":
 			return fmt.Errorf("%s; no statement was run", problem.Description)

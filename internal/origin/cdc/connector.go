@@ -210,6 +210,12 @@ type PartitionedReader interface {
 	ListUnlockedKeys(family *Family, keys [][]string) ([]int, error)
 }
 
+// BatchLimiter is a Reader that cannot take every set of MaxQueryKeys keys in one query.
+type BatchLimiter interface {
+	// CountQueryKeys returns how many of the first keys one query can take, which is at least 1. It does no I/O.
+	CountQueryKeys(family *Family, keys [][]string) int
+}
+
 // KeyQuery selects rows of one family by key.
 type KeyQuery struct {
 	Family *Family

@@ -46,7 +46,7 @@ func (r *queryRunner) answerListReads(ctx context.Context, reader Reader, reads 
 			reads, failedRowLimit = reads[1:], 0
 			continue
 		}
-		batch := reads[:min(len(reads), MaxQueryKeys)]
+		batch := reads[:countQueryKeys(reader, reads)]
 		minRowLimit := max(budget/firstListDivisor, listRowGrowth*failedRowLimit, 2)
 		minCount := min(limits.countPermits(min(minRowLimit, limits.MaxRowCount+1)), budget)
 		maxCount := max(minCount, min(limits.countPermits(len(batch)*(limits.MaxRowCount+1)), maxListQueryRows, budget/listBudgetDivisor))

@@ -92,7 +92,7 @@ func (r *queryRunner) answerReads(ctx context.Context, reader Reader, reads []*k
 		return r.answerListReads(ctx, reader, reads, isRetry)
 	}
 	for len(reads) > 0 {
-		count, err := r.awaitPermits(ctx, min(len(reads), MaxQueryKeys), reads[0].deadline)
+		count, err := r.awaitPermits(ctx, countQueryKeys(reader, reads), reads[0].deadline)
 		if err != nil {
 			failReads(reads, err)
 			break
@@ -115,6 +115,20 @@ func (r *queryRunner) answerReads(ctx context.Context, reader Reader, reads []*k
 		reads = reads[count:]
 	}
 	return nil
+}
+
+// countQueryKeys returns how many of the first reads, which have one family, can share a query.
+func countQueryKeys(reader Reader, reads []*keyRead) int {
+	reads = reads[:min(len(reads), MaxQueryKeys)]
+	limiter, isLimited := reader.(BatchLimiter)
+	if !isLimited {
+		return len(reads)
+	}
+	keys := make([][]string, len(reads))
+	for index, read := range reads {
+		keys[index] = read.texts
+	}
+	return limiter.CountQueryKeys(reads[0].family, keys)
 }
 
 // splitError returns the result of a Reader as the failure of its statement, or that of its connection.

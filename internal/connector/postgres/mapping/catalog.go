@@ -103,6 +103,7 @@ const (
 const descriptionQuery = `
 SELECT to_json(description) FROM (SELECT root.id::int8 AS id, is_being_altered AS isBeingAltered, ` + hasStatementActions + ` AS hasStatementActions,
 	current_setting('server_version_num')::int >= 180000 AS canPublishGenerated,
+	current_setting('max_locks_per_transaction')::int8 * (current_setting('max_connections')::int + current_setting('max_prepared_transactions')::int) AS lockTableSize,
 	(SELECT json_agg(m ORDER BY m.id) FROM (` + membersQuery + `) m) AS members,
 	(SELECT json_agg(c ORDER BY c.number) FROM (` + columnsQuery + `) c) AS columns,
 	(SELECT json_object_agg(t.id, t) FROM (` + typesQuery + `) t) AS types,
@@ -120,11 +121,20 @@ SELECT c.oid::int8 AS id, (SELECT quote_ident(nspname) FROM pg_namespace WHERE o
 	relfilenode IN (0, c.oid) AND EXISTS (SELECT FROM pg_attribute created, pg_attribute inherited
 		WHERE created.attrelid = c.oid AND created.attnum = -1 AND inherited.attrelid = c.oid AND inherited.attinhcount > 0
 		AND inherited.xmin = created.xmin AND inherited.cmin = created.cmin AND inherited.xmax = 0 AND created.xmax = 0) AS isCreatedEmpty,
+	CASE WHEN relispartition THEN (SELECT inhparent::int8 FROM pg_inherits WHERE inhrelid = c.oid) END AS parentID, partition_key.*,
+	(SELECT count(*) FROM pg_index WHERE indrelid = c.oid) AS indexCount,
 	(SELECT json_agg(i ORDER BY i.id) FROM (` + indexesQuery + ` AND indpred IS NULL AND indisunique AND indimmediate) i) AS indexes,
 	(SELECT json_agg(i ORDER BY i.id) FROM (` + indexesQuery + ` AND indpred IS NULL AND NOT (indisunique AND indimmediate) AND ` + isBTree + `) i) AS otherIndexes,
 	(SELECT json_agg(i ORDER BY i.id) FROM (` + indexesQuery + ` AND indpred IS NOT NULL AND indisunique AND indimmediate) i) AS partialIndexes,
 	(SELECT json_agg(i ORDER BY i.id) FROM (` + indexesQuery + ` AND indpred IS NOT NULL AND NOT (indisunique AND indimmediate) AND ` + isBTree + `) i) AS otherPartialIndexes
-FROM pg_class c WHERE c.oid = ANY (members.ids)`
+FROM pg_class c, LATERAL (` + partitionKeyQuery + `) partition_key WHERE c.oid = ANY (members.ids)`
+
+const partitionKeyQuery = `
+SELECT array_agg(coalesce((SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum = number), '')) AS partitionColumns,
+	bool_and(EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum = number AND attcollation = collation_id)
+		AND (SELECT opcdefault FROM pg_opclass WHERE oid = class_id)) AS hasDefaultComparison
+FROM pg_partitioned_table, unnest(partattrs::int2[], partcollation::oid[], partclass::oid[]) AS part(number, collation_id, class_id)
+WHERE partrelid = c.oid AND c.relkind = 'p'`
 
 const isBTree = `(SELECT relam FROM pg_class WHERE oid = indexrelid) = (SELECT oid FROM pg_am WHERE amname = 'btree')`
 

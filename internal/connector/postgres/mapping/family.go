@@ -18,6 +18,7 @@ type Family struct {
 	// AllFields holds Fields, and then the columns that only the filter has.
 	AllFields  []Field
 	Definition Definition
+	LockCounts LockCounts
 
 	template *keytemplate.Template
 	// children is nil unless the family is a list.
@@ -30,6 +31,9 @@ type Family struct {
 	filter        *condition
 	filterIndexes []int
 	partialIndex  *Index
+	// pruningIndexes holds the index in Fields of each key column by which the table or a partition is partitioned.
+	pruningIndexes  []int
+	partitionLevels []partitionLevel
 }
 
 // Field is a mapped column.
@@ -52,16 +56,23 @@ func newField(table *Table, column *Column) Field {
 	return field
 }
 
-// NewFamily returns either the family that settings describe, or the reasons for which table cannot serve it.
-func NewFamily(settings *config.PostgresTable, table *Table, setup Setup) (*Family, Problems) {
-	var problems Problems
+// newUncheckedFamily returns a family without fields, or nil and the reasons.
+func newUncheckedFamily(settings *config.PostgresTable, table *Table) (_ *Family, problems Problems) {
 	template, err := settings.ParseKeys()
 	problems.Require(err == nil, "", "keys is %q, %v", settings.Keys, err)
 	problems.Require(table.ID != 0, "", "table %q does not exist", settings.Table)
 	if len(problems) > 0 {
 		return nil, problems
 	}
-	f := &Family{Settings: settings, Table: table, TableName: table.FindMember(table.ID).GetQualifiedName(), template: template, identityColumns: ListIdentityColumns(settings)}
+	return &Family{Settings: settings, Table: table, TableName: table.FindMember(table.ID).GetQualifiedName(), template: template, identityColumns: ListIdentityColumns(settings)}, nil
+}
+
+// NewFamily returns either the family that settings describe, or the reasons for which table cannot serve it.
+func NewFamily(settings *config.PostgresTable, table *Table, setup Setup) (*Family, Problems) {
+	f, problems := newUncheckedFamily(settings, table)
+	if f == nil {
+		return nil, problems
+	}
 	// Each step assumes the earlier ones.
 	for _, step := range []func(*Problems){f.checkTable, f.addFields, f.addFilter, f.checkFields, func(p *Problems) { f.checkReplication(p, &setup) }} {
 		step(&problems)
@@ -70,6 +81,7 @@ func NewFamily(settings *config.PostgresTable, table *Table, setup Setup) (*Fami
 		}
 	}
 	f.setDefinition()
+	f.setLockCounts()
 	return f, nil
 }
 

@@ -101,15 +101,23 @@ func (f *Family) GetListLimits() cdc.ListLimits {
 }
 
 // BuildListLookup returns a query for the rows of the lists with keys, as cdc.KeyQuery describes them. It reads at most rowCount, and GetListLimits().Overhead.
-func (f *Family) BuildListLookup(keys [][]string, rowCount int) (s Statement) {
-	parents := f.template.Columns
+func (f *Family) BuildListLookup(keys [][]string, rowCount int) Statement {
+	return f.buildListLookup(keys, rowCount, false)
+}
+
+func (f *Family) buildListLookup(keys [][]string, rowCount int, isPruned bool) (s Statement) {
+	parents, arrays := f.template.Columns, f.addKeyArrays(&s, keys)
 	requested := make([]string, len(parents))
 	for index := range parents {
 		requested[index] = fmt.Sprint("requested.key_", index)
 	}
+	var pruning string
+	if isPruned {
+		pruning = f.buildPruningClause(&s, keys)
+	}
 	aliases := joinFormatted(parents, ", ", func(index int, _ string) string { return fmt.Sprint("key_", index) })
 	s.Text = f.buildResult(fmt.Sprintf("SELECT %s FROM unnest(%s) WITH ORDINALITY AS requested(%s, number) LEFT JOIN LATERAL (%s) probe ON true ORDER BY requested.number%s",
-		f.buildListColumns(requested), f.addKeyArrays(&s, keys), aliases, f.buildListProbe(requested), f.buildGuardedLimit(rowCount, f.buildMemberCountCondition())))
+		f.buildListColumns(requested), arrays, aliases, f.buildProbe(requested, pruning), f.buildGuardedLimit(rowCount, f.buildMemberCountCondition())))
 	return s
 }
 
@@ -121,11 +129,6 @@ func (f *Family) buildListColumns(key []string) string {
 		}
 		return "probe." + QuoteIdentifier(field.Name)
 	})
-}
-
-// buildListProbe is buildRowProbe for a list.
-func (f *Family) buildListProbe(key []string) string {
-	return fmt.Sprint(f.buildHiddenSelect(f.buildKeyCondition(key)), f.buildKeyOrder("target"), " LIMIT ", f.Settings.GetMaxRows()+1)
 }
 
 // buildMemberCountCondition is true if the table has no more partitions than GetListLimits assumes. It locks none.

@@ -6,7 +6,7 @@ import (
 )
 
 // The planner locks each partition that it cannot rule out by constants. While some are locked,
-// the origin asks which keys belong to the others, and looks those up with each key as constants.
+// the origin asks which keys belong to the others, and looks those up with BuildUnlockedLookup.
 
 // BuildUnlockedCondition returns a query for one value: a condition on the table's columns, which is true for the
 // rows of each partition that can be read now. It is NULL if there is none. The query waits for no existing lock.
@@ -29,18 +29,17 @@ func (f *Family) BuildKeyRouting(keys [][]string, condition string) (s Statement
 	return s
 }
 
-// BuildPrunedLookup is BuildLookup, or BuildListLookup with rowCount, but locks only the partitions of keys. Its planning takes longer for each key.
-func (f *Family) BuildPrunedLookup(keys [][]string, rowCount int) (s Statement) {
-	if !f.IsList() && len(f.template.Columns) == 1 {
-		return f.BuildLookup(keys)
+// BuildUnlockedLookup is BuildPrunedLookup, but locks no sub-partition that only a combination of several keys selects. Its planning takes longer for each key.
+func (f *Family) BuildUnlockedLookup(keys [][]string, rowCount int) (s Statement) {
+	if !f.Table.HasSubpartitions() {
+		return f.BuildPrunedLookup(keys, rowCount)
 	}
 	branches := make([]string, len(keys))
 	for index, texts := range keys {
-		key := f.addKey(&s, texts)
-		if f.IsList() {
-			branches[index] = fmt.Sprintf("SELECT %s FROM (SELECT) requested LEFT JOIN (%s) probe ON true", f.buildListColumns(key), f.buildListProbe(key))
-		} else {
-			branches[index] = f.buildRowProbe(key)
+		key := hideValues(f.addKey(&s, texts))
+		probe := f.buildProbe(key, f.buildPruningClause(&s, keys[index:index+1]))
+		if branches[index] = probe; f.IsList() {
+			branches[index] = fmt.Sprintf("SELECT %s FROM (SELECT) requested LEFT JOIN (%s) probe ON true", f.buildListColumns(key), probe)
 		}
 	}
 	limit := f.buildGuardedLimit(len(keys))

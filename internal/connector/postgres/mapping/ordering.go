@@ -44,12 +44,12 @@ func (o *Ordering) isExact(baseType *Type) bool {
 	return o.Collation == "" && (!baseType.isText() || o.Type == "pg_catalog.text" && baseType.ID != typeCharacter || o.Type == "pg_catalog."+baseType.Name)
 }
 
-// buildMembership is buildEquality for any element of array.
-func (o *Ordering) buildMembership(column, array string) string {
+// buildArrayEquality is buildEquality for the elements of array. quantifier is ANY or ALL.
+func (o *Ordering) buildArrayEquality(column, quantifier, array string) string {
 	if o.Type != "" {
 		array += "::" + o.Type + "[]"
 	}
-	return o.buildOperand(column) + " " + o.Operators[strategyEqual] + " ANY (" + array + ")"
+	return o.buildOperand(column) + " " + o.Operators[strategyEqual] + " " + quantifier + " (" + array + ")"
 }
 
 // getSuccessorOperator returns the operator that is true if its left operand follows its right one in the index.

@@ -25,6 +25,8 @@ type Problem struct {
 	Cost string
 	// IsAdvisory is set if the origin serves reads in spite of the problem.
 	IsAdvisory bool
+	// IsNote is set for an advisory problem without a Statement, for which the set-up does not fail.
+	IsNote bool
 	// IsConcurrent is set if Statement cannot run in a transaction. It blocks no write, and may take long.
 	IsConcurrent bool
 	// IsManual is set if only the operator may run Statement, because it affects other subscribers or later migrations.
@@ -50,9 +52,19 @@ func (p *Problems) Add(problems ...Problem) {
 	}
 }
 
-// HasStatements reports whether each problem has a statement.
+// AddNote adds a problem with IsNote set.
+func (p *Problems) AddNote(format string, arguments ...any) {
+	p.Add(Problem{Description: fmt.Sprintf(format, arguments...), IsAdvisory: true, IsNote: true})
+}
+
+// OmitNotes returns the problems that need a solution.
+func (p Problems) OmitNotes() Problems {
+	return slices.DeleteFunc(slices.Clone(p), func(problem Problem) bool { return problem.IsNote })
+}
+
+// HasStatements reports whether each problem but the notes has a statement.
 func (p Problems) HasStatements() bool {
-	return !slices.ContainsFunc(p, func(problem Problem) bool { return problem.Statement == "" })
+	return !slices.ContainsFunc(p, func(problem Problem) bool { return problem.Statement == "" && !problem.IsNote })
 }
 
 // HasManual reports whether a problem has IsManual set.

@@ -15,30 +15,55 @@ const UnboundedReadMessage = "the index of the key was dropped or is newer than 
 
 // BuildLookup returns a query for the Fields of the rows with keys, which are distinct results of ParseKey.
 // It reads at most one row for each, and can also return rows whose keys the index equates with those.
-func (f *Family) BuildLookup(keys [][]string) (s Statement) {
-	names, limit := f.template.Columns, f.buildGuardedLimit(len(keys))
-	if len(keys) == 1 && len(names) > 1 {
-		// The server plans and locks only the partition of this key.
-		s.Text = f.buildResult(f.buildHiddenSelect(f.buildKeyCondition(f.addKey(&s, keys[0]))) + f.buildKeyOrder("target") + limit)
-		return s
+func (f *Family) BuildLookup(keys [][]string) Statement {
+	return f.buildRowLookup(keys, len(keys) == 1 || len(f.template.Columns) == 1)
+}
+
+// BuildPrunedLookup is BuildLookup, or BuildListLookup with rowCount, but always locks only the partitions of keys. Its planning takes longer for each of those.
+func (f *Family) BuildPrunedLookup(keys [][]string, rowCount int) Statement {
+	if f.IsList() {
+		return f.buildListLookup(keys, rowCount, true)
 	}
-	arrays := f.addKeyArrays(&s, keys)
+	return f.buildRowLookup(keys, true)
+}
+
+// buildRowLookup shows the planner the keys only in buildPruningClause.
+func (f *Family) buildRowLookup(keys [][]string, isPruned bool) (s Statement) {
+	names, limit := f.template.Columns, f.buildGuardedLimit(len(keys))
+	arrays, pruning := f.addKeyArrays(&s, keys), ""
+	if isPruned {
+		pruning = f.buildPruningClause(&s, keys)
+	}
 	if len(names) == 1 {
-		// The server plans and locks only the partitions of these keys.
-		s.Text = f.buildResult(f.buildSelect(f.findKeyIndex().Orderings[names[0]].buildMembership(buildTargetColumn(names[0]), arrays)) + f.buildKeyOrder("target") + limit)
+		// A bare subquery would be a set of rows for ANY.
+		membership := f.findKeyIndex().Orderings[names[0]].buildArrayEquality(buildTargetColumn(names[0]), "ANY", "COALESCE((SELECT "+arrays+"))")
+		s.Text = f.buildResult(f.buildSelect(membership+pruning) + f.buildKeyOrder("target") + limit)
 		return s
 	}
 	requested := make([]string, len(names))
 	for index, name := range names {
 		requested[index] = "requested." + QuoteIdentifier(name)
 	}
-	s.Text = f.buildResult(fmt.Sprintf("SELECT probe.* FROM unnest(%s) AS requested(%s), LATERAL (%s) probe%s", arrays, QuoteIdentifiers(names), f.buildRowProbe(requested), limit))
+	s.Text = f.buildResult(fmt.Sprintf("SELECT probe.* FROM unnest(%s) AS requested(%s), LATERAL (%s) probe%s", arrays, QuoteIdentifiers(names), f.buildProbe(requested, pruning), limit))
 	return s
 }
 
-// buildRowProbe selects the row of the expressions in key. The LIMIT keeps the planner from making it a join, for which that may read the whole table.
-func (f *Family) buildRowProbe(key []string) string {
-	return f.buildHiddenSelect(f.buildKeyCondition(key)) + f.buildKeyOrder("target") + " LIMIT 1"
+// buildProbe selects the row or the list of the expressions in key. The LIMIT keeps the planner from making it a join, for which that may read the whole table.
+func (f *Family) buildProbe(key []string, pruning string) string {
+	rowCount := 1
+	if f.IsList() {
+		rowCount = f.Settings.GetMaxRows() + 1
+	}
+	return fmt.Sprint(f.buildHiddenSelect(f.buildKeyCondition(key)+pruning), f.buildKeyOrder("target"), " LIMIT ", rowCount)
+}
+
+// hideValues changes key to expressions whose values the planner does not know. To estimate a
+// comparison with a known value, it may read the first and last rows of each partition.
+func hideValues(key []string) []string {
+	for index := range key {
+		key[index] = "(SELECT " + key[index] + ")"
+	}
+	return key
 }
 
 // findUnusedName returns a name that starts with prefix, and that none of AllFields has.
@@ -51,13 +76,15 @@ func (f *Family) findUnusedName(prefix string) string {
 
 // addKeyArrays adds an array parameter for each key column, and returns their placeholders.
 func (f *Family) addKeyArrays(s *Statement, keys [][]string) string {
-	return joinFormatted(f.GetKeyFields(), ", ", func(fieldIndex int, field Field) string {
-		texts := make([]string, len(keys))
-		for index, key := range keys {
-			texts[index] = key[fieldIndex]
-		}
-		return s.addArgument([]byte(FormatArray(texts)), field.baseType.ArrayID)
-	})
+	return joinFormatted(f.GetKeyFields(), ", ", func(fieldIndex int, _ Field) string { return f.addKeyArray(s, keys, fieldIndex) })
+}
+
+func (f *Family) addKeyArray(s *Statement, keys [][]string, fieldIndex int) string {
+	texts := make([]string, len(keys))
+	for index, key := range keys {
+		texts[index] = key[fieldIndex]
+	}
+	return s.addArgument([]byte(FormatArray(texts)), f.Fields[fieldIndex].baseType.ArrayID)
 }
 
 // buildHiddenSelect is buildSelect for a condition with equalities. The planner drops a column that equals a constant from
@@ -173,12 +200,7 @@ func (f *Family) buildPageRows(lastKey []string, rowCount int) (s Statement) {
 	order, hasKey := f.buildKeyOrder("target"), "("+QuoteIdentifiers(f.template.Columns)+") IS NOT NULL"
 	conditions := []string{"true"}
 	if lastKey != nil {
-		key := f.addKey(&s, lastKey)
-		for index := range key {
-			// To estimate a comparison with a known value, the planner may read the first and last rows of each partition.
-			key[index] = "(SELECT " + key[index] + ")"
-		}
-		conditions = f.buildSuccessorConditions(key)
+		conditions = f.buildSuccessorConditions(hideValues(f.addKey(&s, lastKey)))
 	}
 	s.Text = f.buildSelect(hasKey + " AND " + conditions[0])
 	if len(conditions) > 1 {

@@ -37,6 +37,8 @@ type Table struct {
 	HasStatementActions bool
 	// CanPublishGenerated is set from PostgreSQL 18.
 	CanPublishGenerated bool
+	// LockTableSize is the number of relations that the server's sessions can lock together.
+	LockTableSize int
 	// Members holds the table and its descendants, in the order of their IDs.
 	Members []Member
 	Columns []Column
@@ -61,7 +63,15 @@ type Member struct {
 	CreatorID uint32
 	// IsCreatedEmpty is set for a partition that has been one, with one file, since it was created. Each of its rows was decoded.
 	IsCreatedEmpty bool
-	Indexes        []Index
+	// ParentID is 0 for a table that is no partition.
+	ParentID uint32
+	// PartitionColumns has the name of each part of the member's own partition key, which is empty for an expression.
+	PartitionColumns []string
+	// HasDefaultComparison is set if each of those has its column's collation and default operator class.
+	HasDefaultComparison bool
+	// IndexCount counts the indexes of all kinds.
+	IndexCount int
+	Indexes    []Index
 	// OtherIndexes holds the B-trees on columns that are not unique, or are deferrable. Only lists use them.
 	OtherIndexes []Index
 	// PartialIndexes holds the unique indexes with a Predicate.

@@ -1,0 +1,46 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/connector/postgres/mapping"
+	"example.com/lodestar/internal/origin/cdc"
+)
+
+// Reads leave the server's other sessions part of its lock table. The read connections share a quarter of it.
+// A read that exceeds its connection's share runs alone among such reads, and is refused if it needs over half.
+
+var errWideReadTimeout = errors.New("other queries that lock many partitions are running, expected them to end or a larger max_locks_per_transaction")
+
+// getLockShare returns how many relations of f each read connection may lock at any time.
+func (c *connector) getLockShare(f *mapping.Family) int {
+	return f.Table.LockTableSize / 4 / c.config.CountShards() / cmp.Or(c.config.ReadConnections, config.DefaultReadConnections)
+}
+
+// reserveLocks precedes a read that locks at most lockCount relations of f. Its error is a *cdc.QueryError.
+func (c *connector) reserveLocks(ctx context.Context, f *mapping.Family, lockCount int) (release func(), _ error) {
+	if lockCount <= c.getLockShare(f) {
+		return func() {}, nil
+	}
+	if err := f.CheckLockCount(lockCount); err != nil {
+		return nil, &cdc.QueryError{Err: err, Retention: failureRetention}
+	}
+	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
+	defer cancel()
+	if c.wideReads.Acquire(ctx, 1) != nil {
+		return nil, &cdc.QueryError{Err: errWideReadTimeout}
+	}
+	return func() { c.wideReads.Release(1) }, nil
+}
+
+// CountQueryKeys implements cdc.BatchLimiter.
+func (r *reader) CountQueryKeys(family *cdc.Family, keys [][]string) int {
+	f := getMapping(family)
+	if share := r.session.getLockShare(f); f.LockCounts.Table > share {
+		return f.CountKeysWithinLocks(keys, share)
+	}
+	return len(keys)
+}
