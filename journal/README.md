@@ -250,10 +250,12 @@
 | [postgres-login-trigger.md](defects/postgres/postgres-login-trigger.md) | A login trigger changed the text of values |
 | [postgres-login-with-another-role.md](defects/postgres/postgres-login-with-another-role.md) | A login with another role could not see its own backends |
 | [postgres-incomplete-failover.md](defects/postgres/postgres-incomplete-failover.md) | The origin left the current primary for the one that it had replaced |
+| [postgres-migrations-rejected-updates.md](defects/postgres/postgres-migrations-rejected-updates.md) | Ordinary migrations made the application's updates fail |
 | [postgres-overtaken-description.md](defects/postgres/postgres-overtaken-description.md) | A renamed row stayed fresh while another commit waited for a standby |
 | [postgres-partial-index-estimates.md](defects/postgres/postgres-partial-index-estimates.md) | The planner read rows to cost a partial index |
 | [postgres-promotion-to-an-earlier-timeline.md](defects/postgres/postgres-promotion-to-an-earlier-timeline.md) | A standby that was promoted to an earlier timeline counted as a former primary |
 | [postgres-report-during-a-promotion.md](defects/postgres/postgres-report-during-a-promotion.md) | A standby's report during its promotion showed a former primary |
+| [postgres-setup-deadlock.md](defects/postgres/postgres-setup-deadlock.md) | The set-up deadlocked with the application |
 | [postgres-standby-left-the-set.md](defects/postgres/postgres-standby-left-the-set.md) | A promoted standby left the origin's set without a withdrawal |
 | [postgres-stream-as-synchronous-standby.md](defects/postgres/postgres-stream-as-synchronous-standby.md) | The origin's stream released commits that no standby had |
 | [postgres-lookup-scans.md](defects/postgres/postgres-lookup-scans.md) | Misses and scan pages read whole tables |

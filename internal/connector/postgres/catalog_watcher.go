@@ -40,6 +40,8 @@ type catalogWatcher struct {
 	catalog     *catalogReader
 	// latest is what the trackers have been checked against.
 	latest *observation
+	// lockedTableIDs is sorted. It lists the tables for which the backend of catalog holds an advisory lock.
+	lockedTableIDs []uint32
 }
 
 // beginSession checks the families against the catalogs before the session serves any request.
@@ -81,6 +83,9 @@ func (w *catalogWatcher) adoptObservation(seen *observation) error {
 
 // checkCatalogs compares each family with w.latest.
 func (w *catalogWatcher) checkCatalogs() error {
+	if err := w.lockMappedTables(w.latest); err != nil {
+		return err
+	}
 	var gaps []gap
 	hasChanged := false
 	families := w.latest.mappings.families

@@ -34,7 +34,7 @@ func TestPrintedIdentityStatementsRejectNoChange(t *testing.T) {
 		isReady                 bool
 	}{
 		{"plain", required + ")", `ON public.plain ("id", "slug")`, true},
-		{"covered", required + ", UNIQUE (slug, id))", "USING INDEX covered_slug_id_key", true},
+		{"covered", required + ", UNIQUE (slug, id))", `ON public.covered ("id", "slug")`, true},
 		{"shared", required + "); CREATE PUBLICATION @ FOR TABLE @ WHERE (id > 0)", "subscribers of publication shared", true},
 		{"listed", required + "); CREATE PUBLICATION @ FOR TABLE @ (id, slug)", "subscribers of publication listed", true},
 		{"narrow", required + "); CREATE PUBLICATION @ FOR TABLE @ (id, value)", "publication narrow depends on it", false},

@@ -3,7 +3,6 @@ package postgres
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -86,7 +85,11 @@ func findProblems(ctx context.Context, settings *config.Postgres, triesReplicati
 			return nil, fmt.Errorf("check table %q: %w", family.Table, err)
 		}
 	}
-	return problems, nil
+	if !problems.HasStatements() {
+		return problems, nil // A mapping may only misspell its table.
+	}
+	err = checkUnmappedTables(ctx, catalog, seen, &problems)
+	return problems, err
 }
 
 // checkReplicationLogin tries a connection, because managed services allow replication by other means than the role's attribute.
@@ -153,6 +156,7 @@ func checkFamily(ctx context.Context, catalog *catalogReader, seen *observation,
 	mapping.CheckLocks(family, table, problems)
 	if tableProblems.HasStatements() {
 		table.AdviseGeneratedColumns(problems, &setup, readColumns)
+		table.AdviseOwnIdentity(problems, &setup)
 	}
 	return nil
 }
@@ -161,55 +165,4 @@ func checkFamily(ctx context.Context, catalog *catalogReader, seen *observation,
 func CheckReady(ctx context.Context, settings *config.Postgres) error {
 	problems, err := FindProblems(ctx, settings)
 	return cmp.Or(err, problems.OmitAdvisory().BuildError())
-}
-
-// ApplyStatements runs the statements of problems as the role of adminURL, or of settings if that
-// is empty. The concurrent ones run first, then the required ones in one transaction, and then the advisory ones.
-func ApplyStatements(ctx context.Context, settings *config.Postgres, adminURL string, problems mapping.Problems) error {
-	if adminURL != "" {
-		settings = &config.Postgres{URL: adminURL}
-	}
-	var concurrent, advisory []string
-	// A statement that waits for a table's lock blocks every later query of the table.
-	required := []string{"SET lock_timeout = '2s'", "BEGIN"}
-	for _, problem := range problems.OmitNotes() {
-		switch {
-		case problem.Statement == "":
-			return fmt.Errorf("%s; no statement was run", problem.Description)
-		case problem.IsManual:
-			return fmt.Errorf("%s; only you can accept the cost of %s, so no statement was run: run the statements in their order yourself", problem.Description, problem.Statement)
-		case problem.IsConcurrent:
-			concurrent = append(concurrent, problem.Statement)
-		case problem.IsAdvisory:
-			advisory = append(advisory, problem.Statement)
-		default:
-			required = append(required, problem.Statement)
-		}
-	}
-	conn, err := connectToPrimary(ctx, settings, setupApplicationName, querySettings)
-	if err != nil {
-		return err
-	}
-	defer closeConnection(conn)
-	for _, statement := range concurrent {
-		// It has no timeout: it reads the table, and waits for every older transaction.
-		if err := conn.Exec(ctx, statement).Close(); err != nil {
-			return fmt.Errorf("%s: %w; no later statement was run", statement, err)
-		}
-	}
-	for _, statement := range append(required, "COMMIT") {
-		if _, err := queryText(ctx, conn, statement); err != nil {
-			return fmt.Errorf("%s: %w; the transaction was rolled back", statement, err)
-		}
-	}
-	var failures error
-	for _, statement := range advisory {
-		if _, err := queryText(ctx, conn, statement); err != nil {
-			failures = errors.Join(failures, fmt.Errorf("%s: %w", statement, err))
-		}
-	}
-	if failures != nil {
-		return fmt.Errorf("%w; every other statement was applied; on a managed service, change a server setting in its console", failures)
-	}
-	return nil
 }

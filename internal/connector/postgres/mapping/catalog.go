@@ -113,7 +113,7 @@ SELECT to_json(description) FROM (SELECT root.id::int8 AS id, is_being_altered A
 // command that created the table wrote, and that is inherited, thus shows that neither has run.
 const membersQuery = `
 SELECT c.oid::int8 AS id, (SELECT quote_ident(nspname) FROM pg_namespace WHERE oid = relnamespace) AS schema, quote_ident(relname) AS name,
-	relkind AS kind, relpersistence AS persistence, relispartition AS isPartition, relrowsecurity AS hasRowSecurity, relreplident = 'f' AS hasFullIdentity,
+	relkind AS kind, relpersistence AS persistence, relispartition AS isPartition, relrowsecurity AS hasRowSecurity, relreplident = 'f' AS hasFullIdentity, relreplident = 'i' AS hasIndexIdentity,
 	(to_jsonb(c) - ` + harmlessTableFields + `)::text AS definition, c.xmin::text AS version, relnatts AS columnCount,
 	(SELECT xmin::text FROM pg_namespace WHERE oid = relnamespace) AS schemaVersion,
 	ARRAY(SELECT xmin FROM pg_inherits WHERE inhrelid = c.oid)::text AS link,

@@ -3,6 +3,7 @@ package mapping
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"example.com/lodestar/internal/config"
 )
@@ -16,7 +17,8 @@ const IdentityIndexPrefix = "lodestar_identity_"
 const (
 	indexCost         = "the build reads the table twice and blocks no write. The index takes disk space and an entry for each insert, and limits its columns to 2,704 bytes a row"
 	indexIdentityCost = "a brief exclusive lock, and the old values of the index's columns in the WAL of each delete, and of each update that changes one. " +
-		"Set another identity before you drop the index, or PostgreSQL rejects the table's updates"
+		"Set another identity before a migration or a schema tool drops this index or one of its columns, or PostgreSQL rejects the table's updates. " +
+		"Until then those columns stay NOT NULL, and unique together"
 	fullIdentityCost = "a brief exclusive lock, and the whole old row, with its TOAST values, in the WAL of each update and delete. " +
 		"PostgreSQL then rejects the table's updates if a publication gets a column list for it, or, from version 18, if the table has a generated column that a publication omits"
 )
@@ -82,6 +84,9 @@ func (f *Family) checkIdentity(problems *Problems, member *Member, setup *Setup,
 		return
 	}
 	description := fmt.Sprintf("the replica identity of %s lacks a key column, expected the old values of (%s) in its changes", name, QuoteIdentifiers(required))
+	if isPublished && identity == nil {
+		description += ", and PostgreSQL rejects its updates and deletes until it has one"
+	}
 	if member.IsPartition && !slices.ContainsFunc(f.Table.FindMember(f.Table.ID).Indexes, func(index Index) bool { return index.IsPrimary }) {
 		problems.Require(false, "", "%s: add a primary key to %s, without which each new partition would reject updates", description, f.TableName)
 		return
@@ -90,31 +95,64 @@ func (f *Family) checkIdentity(problems *Problems, member *Member, setup *Setup,
 		// A subscriber, and a publication's row filter, need every column that the identity has now.
 		required = mergeNames(required, identity)
 	}
-	if index := f.Table.findIdentityIndex(member, required, identity); index != nil {
+	if index := f.Table.findIdentityIndex(member, required); index != nil {
 		addIndexIdentity(problems, member, setup, index, description)
 	} else {
 		f.addFullIdentity(problems, member, setup, description)
 	}
 }
 
+// AdviseOwnIdentity adds advisory problems for each member whose replica identity is sufficient, but is lost with an index of the application's.
+func (t *Table) AdviseOwnIdentity(problems *Problems, setup *Setup) {
+	for _, member := range t.Members {
+		position := slices.IndexFunc(member.Indexes, func(index Index) bool { return index.IsIdentity })
+		if member.Kind != kindOrdinary || !member.HasIndexIdentity || position < 0 {
+			continue
+		}
+		identity := &member.Indexes[position]
+		if identity.isOwn() || !containsAll(identity.Columns, setup.IdentityColumns) {
+			continue
+		}
+		description := fmt.Sprintf("the replica identity of %s is the index %s, so PostgreSQL would reject updates after a migration that drops or replaces that", member.GetQualifiedName(), identity.Name)
+		index := t.findIdentityIndex(&member, setup.IdentityColumns)
+		if index == nil || len(setup.OtherPublications) > 0 {
+			problems.AddNote("%s: let that migration set the identity again", description)
+			continue
+		}
+		var advice Problems
+		addIndexIdentity(&advice, &member, setup, index, description)
+		for _, problem := range advice {
+			problem.IsAdvisory = true
+			problems.Add(problem)
+		}
+	}
+}
+
+func (i *Index) isOwn() bool { return strings.HasPrefix(i.Name, IdentityIndexPrefix) }
+
 // findIdentityIndex returns an index of member that has the columns of required and can be its identity. That
 // has no Name if it must first be created. The result is nil if there can be none, as for a nullable column.
-func (t *Table) findIdentityIndex(member *Member, required, identity []string) *Index {
+//
+// It is the primary key or the set-up's own index. A table whose identity is another index has none after a migration that replaces that.
+func (t *Table) findIdentityIndex(member *Member, required []string) *Index {
 	if !t.canIndexIdentity(required) {
 		return nil
 	}
-	var created *Index
+	var base *Index
 	for _, index := range member.Indexes {
 		switch {
 		case !t.canIndexIdentity(index.Columns):
-		case containsAll(index.Columns, required):
+		case containsAll(index.Columns, required) && (index.IsPrimary || index.isOwn()):
 			return &index
-		case created == nil || slices.Equal(index.Columns, identity):
-			// The columns of a unique index make the new one unique, so it rejects no row as a duplicate.
-			created = &Index{Columns: mergeNames(required, index.Columns)}
+		case base == nil || index.IsPrimary || !base.IsPrimary && len(mergeNames(required, index.Columns)) < len(mergeNames(required, base.Columns)):
+			base = &index
 		}
 	}
-	return created
+	if base == nil {
+		return nil
+	}
+	// The columns of a unique index make the new one unique, so it rejects no row as a duplicate. Those of the primary key outlast the other constraints.
+	return &Index{Columns: mergeNames(required, base.Columns)}
 }
 
 func addIndexIdentity(problems *Problems, member *Member, setup *Setup, index *Index, description string) {
@@ -126,19 +164,23 @@ func addIndexIdentity(problems *Problems, member *Member, setup *Setup, index *I
 		}
 	}
 	name, indexName := member.GetQualifiedName(), index.Name
+	identity, cost := "DEFAULT", "a brief exclusive lock"
 	if indexName == "" {
 		indexName = fmt.Sprintf("%s%d_%08x", IdentityIndexPrefix, member.ID, uint32(hashFacts(index.Columns)))
 		if slices.Contains(setup.InvalidIndexes, indexName) {
 			problems.Add(Problem{Description: "an earlier build of " + indexName + " failed", Statement: "DROP INDEX CONCURRENTLY " + member.Schema + "." + indexName, IsConcurrent: true})
 		}
 		problems.Add(Problem{
-			Description: fmt.Sprintf("%s has no unique index of NOT NULL columns that can be its replica identity", name), Cost: indexCost,
+			Description: fmt.Sprintf("%s needs an index for its replica identity, which no migration of its constraints drops", name), Cost: indexCost,
 			Statement: fmt.Sprintf("CREATE UNIQUE INDEX CONCURRENTLY %s ON %s (%s)", indexName, name, QuoteIdentifiers(index.Columns)), IsConcurrent: true,
 		})
 	}
+	if !index.IsPrimary {
+		identity, cost = "USING INDEX "+indexName, indexIdentityCost
+	}
 	problems.Add(Problem{
-		Description: description, Cost: indexIdentityCost + setup.describeSubscriberCost(),
-		Statement: "ALTER TABLE " + name + " REPLICA IDENTITY USING INDEX " + indexName, IsManual: len(setup.OtherPublications) > 0,
+		Description: description, Cost: cost + setup.describeSubscriberCost(),
+		Statement: "ALTER TABLE " + name + " REPLICA IDENTITY " + identity, IsManual: len(setup.OtherPublications) > 0,
 	})
 }
 

@@ -11,6 +11,9 @@ import (
 
 const publicationOptions = "publish = 'insert, update, delete, truncate', publish_via_partition_root = true"
 
+const publishedTableCost = "PostgreSQL rejects the updates and deletes of a published table while it has no replica identity, so a migration must replace " +
+	"its primary key within one transaction. The table cannot be made UNLOGGED"
+
 // settingDependentOutputs are not immutable, but depend only on what the origin's sessions set, or on what a Definition includes.
 var settingDependentOutputs = []string{
 	"array_out", "record_out", "range_out", "multirange_out", "enum_out", "date_out", "timestamp_out", "timestamptz_out", "interval_out", "cash_out",
@@ -27,6 +30,8 @@ type Problem struct {
 	IsAdvisory bool
 	// IsNote is set for an advisory problem without a Statement, for which the set-up does not fail.
 	IsNote bool
+	// IsPrerequisite is set for an advisory problem if later statements would do harm without its Statement.
+	IsPrerequisite bool
 	// IsConcurrent is set if Statement cannot run in a transaction. It blocks no write, and may take long.
 	IsConcurrent bool
 	// IsManual is set if only the operator may run Statement, because it affects other subscribers or later migrations.
@@ -220,6 +225,10 @@ func (f *Family) checkReplication(problems *Problems, setup *Setup) {
 			f.checkIdentity(problems, &member, setup, publication.HasTable)
 		}
 	}
-	problems.Require(publication.HasTable, "ALTER PUBLICATION "+name+" ADD TABLE "+f.TableName, "%s is not in publication %s", f.TableName, setup.Publication)
+	if !publication.HasTable {
+		problems.Add(Problem{
+			Description: fmt.Sprintf("%s is not in publication %s", f.TableName, setup.Publication), Statement: "ALTER PUBLICATION " + name + " ADD TABLE " + f.TableName, Cost: publishedTableCost,
+		})
+	}
 	problems.Require(!publication.IsFiltered, "", "%s has a row filter or column list in publication %s, expected neither", f.TableName, setup.Publication)
 }

@@ -53,6 +53,8 @@ type Member struct {
 	ID                                           uint32
 	Schema, Name, Kind, Persistence              string
 	IsPartition, HasRowSecurity, HasFullIdentity bool
+	// HasIndexIdentity is set under REPLICA IDENTITY USING INDEX, also once that index is dropped.
+	HasIndexIdentity bool
 	// Link changes when the member is attached or detached, and Version with each update of its catalog row.
 	Definition, Link, Version string
 	// SchemaVersion changes with each update of the catalog row of its schema.

@@ -1,0 +1,95 @@
+package postgres
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"example.com/lodestar/internal/config"
+)
+
+// These tests run what an application does to its own database.
+
+const offersSchema = `
+	CREATE TABLE offers (id serial PRIMARY KEY, product int NOT NULL, seller int NOT NULL, price int, CONSTRAINT offer_key UNIQUE (product, seller));
+	INSERT INTO offers (product, seller, price) VALUES (1, 1, 10)`
+
+var offerTable = config.PostgresTable{Keys: "offer:<product>:<seller>", Table: "offers", ValueColumn: "price"}
+
+// applyAllStatements is postgres-setup --apply. It returns the descriptions of the problems.
+func (f *testFleet) applyAllStatements() string {
+	f.Helper()
+	problems, err := FindProblems(f.Context(), f.config)
+	f.requireNoError(err)
+	f.requireNoError(ApplyStatements(f.Context(), f.config, f.server.GetURL(), problems))
+	if remaining, err := FindProblems(f.Context(), f.config); err != nil || len(remaining.OmitNotes()) > 0 {
+		f.Fatalf("the set-up left the problems %v with the error %v, expected none", remaining, err)
+	}
+	return fmt.Sprint(problems)
+}
+
+func (f *testFleet) onEachDDL(body string) {
+	f.execute("CREATE FUNCTION check_ddl() RETURNS event_trigger LANGUAGE plpgsql AS $$BEGIN " + body + "; END$$; CREATE EVENT TRIGGER check_ddl ON ddl_command_start EXECUTE FUNCTION check_ddl()")
+}
+
+// A transaction that uses the tables in the other order would deadlock with such a set-up.
+func TestSetUpHoldsNoTableLockWhenItRequestsAnother(t *testing.T) {
+	f := newFleet(t, offersSchema+"; CREATE TABLE bids (LIKE offers INCLUDING ALL)")
+	f.config.Tables = []config.PostgresTable{offerTable, {Keys: "bid:<product>:<seller>", Table: "bids", ValueColumn: "price"}}
+	f.onEachDDL("ASSERT NOT EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation >= 16384), 'the set-up holds a lock'")
+	f.applyAllStatements()
+}
+
+func TestSetUpRepeatsAStatementWithLongerLockTimeouts(t *testing.T) {
+	f := newFleet(t, productsSchema+"; CREATE SEQUENCE attempts")
+	f.config.Tables = []config.PostgresTable{priceTable}
+	f.onEachDDL(`IF tg_tag = 'ALTER PUBLICATION' AND nextval('public.attempts') > 0 AND current_setting('lock_timeout') <> '200ms' THEN RAISE lock_not_available; END IF`)
+	f.applyAllStatements()
+	f.expectQueryResult("SELECT last_value >= 3 FROM attempts", "t")
+}
+
+func TestMigrationOfAKeysConstraintRejectsNoUpdate(t *testing.T) {
+	t.Parallel()
+	for name, statement := range map[string]string{
+		"new":                   "SELECT 1",
+		"set up by 5d96ac2b":    "ALTER TABLE offers REPLICA IDENTITY USING INDEX offer_key",
+		"without a primary key": "ALTER TABLE offers DROP CONSTRAINT offers_pkey",
+		"primary key":           "ALTER TABLE offers DROP CONSTRAINT offers_pkey, DROP CONSTRAINT offer_key, ADD CONSTRAINT offer_key PRIMARY KEY (product, seller), REPLICA IDENTITY NOTHING",
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, offersSchema+";"+statement)
+			f.config.Tables = []config.PostgresTable{offerTable}
+			f.applyAllStatements()
+			f.start(offerTable).expectValue("offer:1:1", "10")
+			definition := f.execute("SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'offer_key'")
+			f.execute("ALTER TABLE offers DROP CONSTRAINT offer_key; ALTER TABLE offers ADD CONSTRAINT offer_key " + definition)
+			f.execute("UPDATE offers SET seller = 2")
+			f.expectValue("offer:1:1", absent)
+			f.expectValue("offer:1:2", "10")
+		})
+	}
+}
+
+func TestSetUpUndoesItsChangesOnceATableIsUnmapped(t *testing.T) {
+	const partitioned = `; CREATE TABLE bids (LIKE offers, PRIMARY KEY (id, product), UNIQUE (product, seller)) PARTITION BY LIST (product); CREATE TABLE other_bids PARTITION OF bids DEFAULT;
+		CREATE TABLE shared (LIKE offers INCLUDING ALL)`
+	const stateQuery = `SELECT concat_ws(' ', (SELECT string_agg(tablename, ',' ORDER BY tablename) FROM pg_publication_tables WHERE pubname = 'lodestar'),
+		(SELECT string_agg(relname, ',' ORDER BY relname) FROM pg_class WHERE relreplident = 'i'), (SELECT count(*) FROM pg_class WHERE relname LIKE 'lodestar%'))`
+	f := startFleet(t, productsSchema+";"+offersSchema+partitioned, priceTable, offerTable,
+		config.PostgresTable{Keys: "bid:<product>:<seller>", Table: "bids", ValueColumn: "price"}, config.PostgresTable{Keys: "shared:<product>:<seller>", Table: "shared", ValueColumn: "price"})
+	f.execute("CREATE PUBLICATION other FOR TABLE shared")
+	f.expectValue("price:{1}", "1.00")
+	f.config.Tables = []config.PostgresTable{priceTable}
+	if output := f.applyAllStatements(); !strings.Contains(output, "the running origin maps it") {
+		t.Errorf("the set-up printed %s, expected it to name the running origin", output)
+	}
+	f.expectQueryResult(stateQuery, "bids,offers,products,shared offers,other_bids,shared 3")
+	f.expectValue("offer:1:1", "10")
+
+	f.requireNoError(f.origin.Reload(t.Context(), f.config))
+	f.awaitMarkers()
+	f.applyAllStatements()
+	f.expectQueryResult(stateQuery, "products shared 1")
+	f.execute("ALTER TABLE offers DROP CONSTRAINT offer_key, DROP CONSTRAINT offers_pkey, ALTER seller DROP NOT NULL; UPDATE offers SET price = 11")
+	f.expectCached("price:{1}")
+}
