@@ -256,6 +256,7 @@
 | [postgres-promotion-to-an-earlier-timeline.md](defects/postgres/postgres-promotion-to-an-earlier-timeline.md) | A standby that was promoted to an earlier timeline counted as a former primary |
 | [postgres-report-during-a-promotion.md](defects/postgres/postgres-report-during-a-promotion.md) | A standby's report during its promotion showed a former primary |
 | [postgres-setup-deadlock.md](defects/postgres/postgres-setup-deadlock.md) | The set-up deadlocked with the application |
+| [postgres-slot-record-privileges.md](defects/postgres/postgres-slot-record-privileges.md) | The slot's record failed dumps, locked out its owner, and hid from other roles |
 | [postgres-standby-left-the-set.md](defects/postgres/postgres-standby-left-the-set.md) | A promoted standby left the origin's set without a withdrawal |
 | [postgres-stream-as-synchronous-standby.md](defects/postgres/postgres-stream-as-synchronous-standby.md) | The origin's stream released commits that no standby had |
 | [postgres-lookup-scans.md](defects/postgres/postgres-lookup-scans.md) | Misses and scan pages read whole tables |

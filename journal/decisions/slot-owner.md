@@ -28,3 +28,18 @@ and a new one then streams the slot from the end of the WAL, which the first fin
 **Cost.** One query for each session, and up to two writes at the first. A developer who deletes a local fleet's directory must release the slot before the next `up`.
 
 **Limits.** A copy of the data directories is the same fleet. So is one that has adopted the slot. A second fleet of 774188c ignores the record, and while a stopped owner has none, two directories of that release look alike.
+
+## A record for all roles
+
+The private object of one role [failed in three ways](../defects/postgres/postgres-slot-record-privileges.md), so its place was reconsidered.
+
+| Option | Verdict |
+| --- | --- |
+| A table. Not built. | Another subscriber's `FOR ALL TABLES` publication would include it, and that subscriber would stop at its first change. |
+| A setting of the role, by `ALTER ROLE ... SET`. Not built. | Only a superuser may store a custom one, and a plain dump omits it. |
+| One object that every role may write. Not built. | Any role could change the owner and the budget. |
+| Objects that every role may read, with generations | Chosen. |
+
+The record is the highest generation among 256 OIDs, which are hashes of the slot's name. A role rewrites its own object, or takes the first unused OID. An object that it cannot read is like a missing one.
+Any role can create an object at those OIDs, so one counts only if its owner could take the slot anyway: a role that replicates, a superuser, or the database's owner.
+The grant is DDL, which an event trigger can reject. The origin then stores the record without it, and warns.

@@ -29,6 +29,7 @@ const (
 
 // SQLSTATEs.
 const (
+	codeDivisionByZero        = "22012"
 	codeUniqueViolation       = "23505"
 	classInvalidAuthorization = "28"
 	codeInsufficientPrivilege = "42501"

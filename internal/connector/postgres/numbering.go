@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"strconv"
 	"time"
 
@@ -98,6 +99,9 @@ func reserveVersions(ctx context.Context, database *config.Postgres, now time.Ti
 	}
 	next.start = computeStart(findLastReservation(results[0].Rows), next.unixMicro)
 	records := [][]byte{fmt.Append(nil, recordPrefix, next.start), fmt.Appendf(nil, timedRecordFormat, next.start, next.unixMicro)}
-	_, err = conn.ExecParams(ctx, "SELECT lo_from_bytea(0, $1), lo_from_bytea(0, $2)", records, nil, nil, nil).Close()
-	return keyspace.Index(next.start), err
+	if _, err = conn.ExecParams(ctx, "SELECT lo_from_bytea(0, $1), lo_from_bytea(0, $2)", records, nil, nil, nil).Close(); err != nil {
+		return 0, err
+	}
+	shareOwnObjects(ctx, conn, slog.Default())
+	return keyspace.Index(next.start), nil
 }

@@ -26,7 +26,7 @@ SELECT current_setting('wal_level') AS walLevel, current_setting('server_encodin
 	ARRAY(SELECT oid::regprocedure::text FROM pg_proc WHERE pronamespace = 'pg_catalog'::regnamespace AND NOT has_function_privilege(oid, 'EXECUTE')
 		AND (proname = 'pg_logical_emit_message' AND proargtypes[2] = 'text'::regtype
 			OR proname IN ('pg_advisory_lock', 'pg_advisory_unlock', 'pg_advisory_xact_lock', 'pg_try_advisory_xact_lock', 'pg_try_advisory_xact_lock_shared') AND pronargs = 1
-			OR proname IN ('pg_create_logical_replication_slot', 'pg_terminate_backend', 'lo_from_bytea', 'lo_get', 'lo_put', 'pg_control_system', 'pg_control_checkpoint', 'pg_control_recovery'))) AS forbiddenFunctions`
+			OR proname IN ('pg_create_logical_replication_slot', 'pg_terminate_backend', 'lo_from_bytea', 'lo_get', 'lo_put', 'lo_unlink', 'pg_control_system', 'pg_control_checkpoint', 'pg_control_recovery'))) AS forbiddenFunctions`
 
 type serverFacts struct {
 	WALLevel, Encoding string

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -63,10 +64,12 @@ func (s *session) claimSlot(control *pgconn.PgConn) error {
 	if stored.fleetID == claim.FleetID {
 		claimed.budget = stored.budget
 	}
-	if claimed != stored.slotRecord {
+	// A record that is not shared is missing or of an earlier release, which shared none of its objects.
+	if claimed != stored.slotRecord || !stored.isShared {
 		if err := stored.replaceRecord(s.ctx, control, claimed); err != nil {
 			return err
 		}
+		shareOwnObjects(s.ctx, control, s.logger)
 	}
 	if claim.Slot != s.config.GetSlot() {
 		if err := s.store.SaveSlotClaim(rowstore.SlotClaim{FleetID: claim.FleetID, Slot: s.config.GetSlot()}); err != nil {
@@ -84,7 +87,11 @@ func releaseSlot(ctx context.Context, conn *pgconn.PgConn, slot string) error {
 	}
 	released := stored.slotRecord
 	released.isReleased = true
-	return stored.replaceRecord(ctx, conn, released)
+	if err := stored.replaceRecord(ctx, conn, released); err != nil {
+		return err
+	}
+	shareOwnObjects(ctx, conn, slog.Default())
+	return nil
 }
 
 // slotReleaseTimeout allows for the walsender of an origin that has just stopped.

@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"testing"
 	"time"
@@ -119,7 +118,6 @@ func TestReleasedSlotGoesToTheNextFleet(t *testing.T) {
 	}
 }
 
-// Each role has its own record, so the second fleet finds none.
 func TestFleetOfAnotherSlotDoesNotTakeASlotWithoutARecord(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	f.expectValue("price:{1}", "1.00")
@@ -144,13 +142,12 @@ func TestFleetOfAnotherSlotDoesNotTakeASlotWithoutARecord(t *testing.T) {
 func TestStoredSlotRecordIsRead(t *testing.T) {
 	f := newFleet(t, productsSchema)
 	conn := f.connect()
-	stored, err := loadSlotRecord(f.Context(), conn, "lodestar")
-	f.requireNoError(err)
 	const sample = "lodestar slot of fleet e57e000000000007, released  true, budget 00000000000000000100 of 00000000000000040000 at 00000001800000000000"
-	_, err = queryText(f.Context(), conn, "SELECT lo_from_bytea($1, $2)", fmt.Sprint(stored.ID), sample)
+	_, err := queryText(f.Context(), conn, "SELECT lo_from_bytea("+buildLegacyRecordID("postgres")+", $1)", sample)
 	f.requireNoError(err)
 	expected := slotRecord{0xe57e000000000007, true, wire.BudgetState{Revision: 1_800_000_000_000, FleetBudget: 100, ConfiguredBudget: 40_000}}
-	if stored, err = loadSlotRecord(f.Context(), conn, "lodestar"); err != nil || stored.slotRecord != expected {
+	stored, err := loadSlotRecord(f.Context(), conn, "lodestar")
+	if err != nil || stored.slotRecord != expected {
 		t.Fatalf("record = %+v (%v), expected %+v", stored.slotRecord, err, expected)
 	}
 	outdated := stored

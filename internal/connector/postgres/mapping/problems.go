@@ -11,6 +11,10 @@ import (
 
 const publicationOptions = "publish = 'insert, update, delete, truncate', publish_via_partition_root = true"
 
+const publicationCost = "dumps include the publication, and a few large objects of the origin's role, which every role may read. " +
+	"Only their owners and superusers can restore or remove them, so give another role's pg_restore --no-owner, and no --clean. " +
+	"pg_upgrade and DROP DATABASE need the origin stopped, and the former its slot dropped"
+
 const publishedTableCost = "PostgreSQL rejects the updates and deletes of a published table while it has no replica identity, so a migration must replace " +
 	"its primary key within one transaction. The table cannot be made UNLOGGED"
 
@@ -211,8 +215,10 @@ func (m *Member) ListSchemas(keyColumns []string) []string {
 func (f *Family) checkReplication(problems *Problems, setup *Setup) {
 	f.checkListIndex(problems)
 	name, publication := QuoteIdentifier(setup.Publication), f.Table.Publication
-	problems.Require(publication != nil, "CREATE PUBLICATION "+name+" WITH ("+publicationOptions+")", "publication %s does not exist", setup.Publication)
 	if publication == nil {
+		problems.Add(Problem{
+			Description: fmt.Sprintf("publication %s does not exist", setup.Publication), Statement: "CREATE PUBLICATION " + name + " WITH (" + publicationOptions + ")", Cost: publicationCost,
+		})
 		publication = &Publication{IsComplete: true}
 	}
 	problems.Require(publication.IsComplete, "ALTER PUBLICATION "+name+" SET ("+publicationOptions+")",
