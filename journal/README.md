@@ -228,6 +228,7 @@
 | [postgres-bulk-changes-delay-markers.md](defects/postgres/postgres-bulk-changes-delay-markers.md) | Bulk changes refuse other families (open) |
 | [postgres-cancelled-standby-wait.md](defects/postgres/postgres-cancelled-standby-wait.md) | The origin cancelled its write's wait for a standby |
 | [postgres-changing-toast-row.md](defects/postgres/postgres-changing-toast-row.md) | An often updated row with a TOAST column was unreadable |
+| [postgres-conditional-write-grant.md](defects/postgres/postgres-conditional-write-grant.md) | Column grants failed every conditional write |
 | [postgres-error-after-commit.md](defects/postgres/postgres-error-after-commit.md) | An error after a successful COMMIT refused or repeated its writes |
 | [postgres-batch-on-an-empty-table.md](defects/postgres/postgres-batch-on-an-empty-table.md) | A batch into an empty table crashed the origin |
 | [postgres-filter-in-a-first-partition.md](defects/postgres/postgres-filter-in-a-first-partition.md) | A row that left the filter in a table's first partition stayed cached |
@@ -241,6 +242,7 @@
 | [postgres-former-primary.md](defects/postgres/postgres-former-primary.md) | The origin followed a former primary |
 | [postgres-gap-recovery-scope.md](defects/postgres/postgres-gap-recovery-scope.md) | Recovery from a gap waited for unrelated tables |
 | [postgres-identity-override.md](defects/postgres/postgres-identity-override.md) | SET overrode GENERATED ALWAYS |
+| [postgres-inlined-functions.md](defects/postgres/postgres-inlined-functions.md) | A SQL function in a constraint or an index failed every miss |
 | [postgres-invisible-commits-deadlock.md](defects/postgres/postgres-invisible-commits-deadlock.md) | Commits that waited for a standby deadlocked the origin |
 | [postgres-json-default.md](defects/postgres/postgres-json-default.md) | A column default stopped every family |
 | [postgres-lock-table.md](defects/postgres/postgres-lock-table.md) | A few misses filled PostgreSQL's lock table |
@@ -286,6 +288,7 @@
 | [postgres-statement-triggers.md](defects/postgres/postgres-statement-triggers.md) | SET ran the statement triggers of both INSERT and UPDATE |
 | [postgres-store-growth.md](defects/postgres/postgres-store-growth.md) | The PostgreSQL origin's disk grew with every deleted key |
 | [postgres-transaction-timeout.md](defects/postgres/postgres-transaction-timeout.md) | A database's transaction_timeout ended every stream |
+| [postgres-unchecked-merge.md](defects/postgres/postgres-unchecked-merge.md) | A row that `MERGE` had deleted stayed fresh |
 | [postgres-write-after-migration.md](defects/postgres/postgres-write-after-migration.md) | A DEL after a migration deleted other data |
 | [postgres-write-back.md](defects/postgres/postgres-write-back.md) | Writing a value back changed json and xml text |
 | [postgres-write-deadlock.md](defects/postgres/postgres-write-deadlock.md) | Writes aborted a migration with a deadlock |

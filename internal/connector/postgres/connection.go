@@ -32,6 +32,8 @@ const (
 	codeDivisionByZero        = "22012"
 	codeUniqueViolation       = "23505"
 	classInvalidAuthorization = "28"
+	classInvalidName          = "3F"
+	classAccessRuleViolation  = "42"
 	codeInsufficientPrivilege = "42501"
 	codeUndefinedObject       = "42704"
 	codeUndefinedFunction     = "42883"
@@ -50,10 +52,11 @@ var sessionSettings = map[string]string{
 	"idle_session_timeout": "0", "statement_timeout": "0", "lock_timeout": "0", "idle_in_transaction_session_timeout": "0",
 }
 
-// querySettings are for all connections but the writer's. No object that another role can create is on their path.
+// querySettings are for all connections but the writer's. No object that another role can create is on their path,
+// so the planner must not inline the functions of a CHECK constraint, whose bodies may need another.
 // They read tables and catalogs by index whatever their statistics say, because a permit pays for one row.
 var querySettings = mergeSettings(map[string]string{
-	"search_path": "pg_catalog, pg_temp", "row_security": "off", "default_transaction_isolation": "read committed",
+	"search_path": "pg_catalog, pg_temp", "constraint_exclusion": "off", "row_security": "off", "default_transaction_isolation": "read committed",
 	"enable_seqscan": "off", "enable_bitmapscan": "off", "enable_indexscan": "on", "enable_tidscan": "on", "enable_partition_pruning": "on", "max_parallel_workers_per_gather": "0",
 }, mapping.OutputSettings)
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 )
 
@@ -65,4 +66,13 @@ func TestSetupGrantsToTheRoleThatTheLoginSets(t *testing.T) {
 	f.stopOrigin()
 	f.waitUntil("the slot is inactive", func() bool { return f.execute("SELECT active FROM pg_replication_slots") == "f" })
 	f.requireNoError(DropSlot(t.Context(), f.config))
+}
+
+func TestSetUpGrantsWhatAConditionalWriteReads(t *testing.T) {
+	f := newFleet(t, productsSchema+"; CREATE ROLE writer LOGIN; GRANT SELECT (id, price), UPDATE (price), INSERT (id, price), DELETE ON products TO writer")
+	f.config.URL, f.config.Tables = f.server.GetURLFor("writer"), []config.PostgresTable{priceTable}
+	f.applyAllStatements()
+	f.expectQueryResult("SELECT has_column_privilege('writer', 'products', 'name', 'SELECT')", "f")
+	f.start(priceTable).expectValue("price:{1}", "1.00")
+	f.applyGroup(expectedWrite{"price:{1}", "2", ifEqual("1.00"), wire.WriteSequenced}, expectedWrite{"price:{500}", "3", ifAbsent, wire.WriteSequenced})
 }

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"example.com/lodestar/internal/connector/postgres/mapping"
@@ -37,6 +38,9 @@ type reader struct {
 func classifyError(f *mapping.Family, err error) error {
 	if getStatementError(err) == nil && !errors.Is(err, cdc.ErrSchemaChanged) {
 		return err
+	}
+	if failure := getFunctionError(err); failure != nil {
+		return &cdc.QueryError{Err: fmt.Errorf("%w, in %s; see lodestar postgres-setup", err, failure.Where), Retention: failureRetention}
 	}
 	return buildQueryError(f, err)
 }

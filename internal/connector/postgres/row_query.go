@@ -66,7 +66,7 @@ func (c *catalogReader) queryColumns(ctx context.Context, f *mapping.Family, que
 	if failure := getStatementError(err); failure != nil && strings.Contains(failure.Message, mapping.UnboundedReadMessage) {
 		return fmt.Errorf("%w: %s: %s", cdc.ErrSchemaChanged, f.TableName, mapping.UnboundedReadMessage)
 	}
-	if hasCode(err, codeUndefinedFunction) { // A column has another type.
+	if hasCode(err, codeUndefinedFunction) && getFunctionError(err) == nil { // A column has another type.
 		return fmt.Errorf("%w: %w", cdc.ErrSchemaChanged, err)
 	}
 	if err != nil {

@@ -20,6 +20,7 @@ SELECT (SELECT string_agg(DISTINCT id::text, ', ') FROM unnest($6::regnamespace[
 	NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
 		AND ('*' = ANY ($2::name[]) AND attgenerated = '' OR attname = ANY ($2::name[])) AND NOT has_column_privilege(c.oid, attnum, 'SELECT')) AS canSelect,
 	CASE WHEN c.relkind = 'p' THEN has_column_privilege(c.oid, 'tableoid', 'SELECT') END AS canSelectTableID,
+	CASE WHEN c.relkind IN ('r', 'p') THEN has_column_privilege(c.oid, 'xmin', 'SELECT') END AS canSelectWriterID,
 	(SELECT string_agg(privilege, ', ') FROM unnest($3::text[]) AS privilege
 		WHERE NOT CASE privilege WHEN 'DELETE' THEN has_table_privilege(c.oid, privilege) ELSE has_any_column_privilege(c.oid, privilege) END) AS missingPrivileges,
 	(SELECT string_agg(DISTINCT s.oid::regclass::text, ', ') FROM pg_attrdef d JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
@@ -40,6 +41,7 @@ var writePrivileges = map[string][]string{config.WritesUpdate: {"UPDATE"}, confi
 
 type accessFacts struct {
 	CanSelect, CanSelectTableID        bool
+	CanSelectWriterID                  bool
 	UnusableSchemas, MissingPrivileges string
 	UnusableSequences                  string
 	OtherPublications                  []mapping.OtherPublication
@@ -132,11 +134,20 @@ func checkFamily(ctx context.Context, catalog *catalogReader, seen *observation,
 		if err != nil {
 			return err
 		}
+		if err := checkPlanner(ctx, catalog.conn, table, problems); err != nil {
+			return err
+		}
 		name := root.GetQualifiedName()
 		problems.Require(access.UnusableSchemas == "", "GRANT USAGE ON SCHEMA "+access.UnusableSchemas+" TO "+role, "role %s may not use schema %s", role, access.UnusableSchemas)
 		problems.Require(access.CanSelect, "GRANT SELECT ON "+name+" TO "+role, "role %s may not read %s", role, name)
 		problems.Require(!access.CanSelect || access.CanSelectTableID || !table.HasSubpartitions(), "GRANT SELECT (tableoid) ON "+name+" TO "+role,
 			"role %s may not read the column tableoid of %s, which has sub-partitions", role, name)
+		if access.CanSelect && !access.CanSelectWriterID && family.GetWrites() != config.WritesNone {
+			problems.Add(mapping.Problem{
+				Description: fmt.Sprintf("role %s may not read the column xmin of %s, which a conditional write needs", role, name),
+				Statement:   "GRANT SELECT (xmin) ON " + name + " TO " + role, IsAdvisory: true,
+			})
+		}
 		if access.MissingPrivileges != "" {
 			problems.Add(mapping.Problem{
 				Description: fmt.Sprintf("role %s may not write %s as writes = %q allows", role, name, family.Writes),

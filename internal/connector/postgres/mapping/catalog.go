@@ -102,7 +102,7 @@ const (
 
 const descriptionQuery = `
 SELECT to_json(description) FROM (SELECT root.id::int8 AS id, is_being_altered AS isBeingAltered, ` + hasStatementActions + ` AS hasStatementActions,
-	current_setting('server_version_num')::int >= 180000 AS canPublishGenerated,
+	current_setting('server_version_num')::int >= 180000 AS canPublishGenerated, current_setting('server_version_num')::int AS serverVersion,
 	current_setting('max_locks_per_transaction')::int8 * (current_setting('max_connections')::int + current_setting('max_prepared_transactions')::int) AS lockTableSize,
 	(SELECT json_agg(m ORDER BY m.id) FROM (` + membersQuery + `) m) AS members,
 	(SELECT json_agg(c ORDER BY c.number) FROM (` + columnsQuery + `) c) AS columns,
@@ -116,6 +116,7 @@ SELECT c.oid::int8 AS id, (SELECT quote_ident(nspname) FROM pg_namespace WHERE o
 	relkind AS kind, relpersistence AS persistence, relispartition AS isPartition, relrowsecurity AS hasRowSecurity, relreplident = 'f' AS hasFullIdentity, relreplident = 'i' AS hasIndexIdentity,
 	(to_jsonb(c) - ` + harmlessTableFields + `)::text AS definition, c.xmin::text AS version, relnatts AS columnCount,
 	(SELECT xmin::text FROM pg_namespace WHERE oid = relnamespace) AS schemaVersion,
+	ARRAY(SELECT xmin FROM pg_index WHERE indrelid = c.oid AND ` + isIdentityIndex + `)::text AS identityVersion,
 	ARRAY(SELECT xmin FROM pg_inherits WHERE inhrelid = c.oid)::text AS link,
 	(SELECT xmin::text::int8 FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1) AS creatorID,
 	relfilenode IN (0, c.oid) AND EXISTS (SELECT FROM pg_attribute created, pg_attribute inherited
@@ -136,6 +137,8 @@ SELECT array_agg(coalesce((SELECT attname FROM pg_attribute WHERE attrelid = c.o
 FROM pg_partitioned_table, unnest(partattrs::int2[], partcollation::oid[], partclass::oid[]) AS part(number, collation_id, class_id)
 WHERE partrelid = c.oid AND c.relkind = 'p'`
 
+const isIdentityIndex = `(c.relreplident = 'd' AND indisprimary OR c.relreplident = 'i' AND indisreplident)`
+
 const isBTree = `(SELECT relam FROM pg_class WHERE oid = indexrelid) = (SELECT oid FROM pg_am WHERE amname = 'btree')`
 
 // indexSignature is equal for two indexes on the same columns if they have the same order.
@@ -146,7 +149,7 @@ const indexesQuery = `
 SELECT coalesce((SELECT oid FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')), indexrelid)::int8 AS id,
 	(SELECT quote_ident(relname) FROM pg_class WHERE oid = indexrelid) AS name, indisprimary AS isPrimary, indcheckxmin AS checksXmin, ` + indexSignature + ` AS signature,
 	indoption::int2[] AS options, ROW(indcollation, ARRAY(SELECT (SELECT opcfamily FROM pg_opclass WHERE oid = class_id) FROM unnest(indclass::oid[]) AS class_id))::text AS comparison,
-	c.relreplident = 'd' AND indisprimary OR c.relreplident = 'i' AND indisreplident AS isIdentity,
+	` + isIdentityIndex + ` AS isIdentity,
 	ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1]) ORDER BY array_position(indkey, attnum)) AS columns,
 	CASE WHEN c.oid = root.id THEN (SELECT json_object_agg(o.name, o) FROM (` + orderingsQuery + `) o) END AS orderings,
 	CASE WHEN indpred IS NOT NULL THEN (SELECT to_json(p) FROM (` + predicateQuery + `) p) END AS predicate

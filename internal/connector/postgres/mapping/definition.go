@@ -82,7 +82,7 @@ func (f *Family) setDefinition() {
 	}
 	f.addRewriteHash()
 	for _, member := range table.Members {
-		f.Definition.members = append(f.Definition.members, memberDefinition{member.ID, hashFacts(member.Definition), hashFacts(member.Link), member.IsCreatedEmpty})
+		f.Definition.members = append(f.Definition.members, table.buildMemberDefinition(&member))
 	}
 }
 

@@ -18,7 +18,8 @@ const (
 	indexCost         = "the build reads the table twice and blocks no write. The index takes disk space and an entry for each insert, and limits its columns to 2,704 bytes a row"
 	indexIdentityCost = "a brief exclusive lock, and the old values of the index's columns in the WAL of each delete, and of each update that changes one. " +
 		"Set another identity before a migration or a schema tool drops this index or one of its columns, or PostgreSQL rejects the table's updates. " +
-		"Until then those columns stay NOT NULL, and unique together"
+		"Until then those columns stay NOT NULL, and unique together. Like any further unique index, it can fail concurrent INSERT ... ON CONFLICT statements " +
+		"for one new row, and an update of its columns waits for the transactions that reference the row. REPLICA IDENTITY FULL avoids that, and logs each whole old row"
 	fullIdentityCost = "a brief exclusive lock, and the whole old row, with its TOAST values, in the WAL of each update and delete. " +
 		"PostgreSQL then rejects the table's updates if a publication gets a column list for it, or, from version 18, if the table has a generated column that a publication omits"
 )

@@ -14,11 +14,11 @@ import (
 //   - A published table cannot be set UNLOGGED, but its partition can.
 
 // addRewriteHash appends a hash of the catalog rows of the table, without its file, and of all of its columns, unless partitions
-// are involved. It is stored among rowVersions, where it proves no less to IsPublishedLike than the columns' own elements.
+// are involved or checksMergeIdentity is false. It is stored among rowVersions, where it proves no less to IsPublishedLike than the columns' own elements.
 func (f *Family) addRewriteHash() {
 	var fields map[string]any
 	members, d := f.Table.Members, &f.Definition
-	if len(members) != 1 || members[0].IsPartition || json.Unmarshal([]byte(members[0].Definition), &fields) != nil {
+	if len(members) != 1 || members[0].IsPartition || !f.Table.checksMergeIdentity() || json.Unmarshal([]byte(members[0].Definition), &fields) != nil {
 		return
 	}
 	delete(fields, "relfilenode")

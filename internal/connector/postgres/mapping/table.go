@@ -37,6 +37,8 @@ type Table struct {
 	HasStatementActions bool
 	// CanPublishGenerated is set from PostgreSQL 18.
 	CanPublishGenerated bool
+	// ServerVersion is server_version_num.
+	ServerVersion int
 	// LockTableSize is the number of relations that the server's sessions can lock together.
 	LockTableSize int
 	// Members holds the table and its descendants, in the order of their IDs.
@@ -57,6 +59,8 @@ type Member struct {
 	HasIndexIdentity bool
 	// Link changes when the member is attached or detached, and Version with each update of its catalog row.
 	Definition, Link, Version string
+	// IdentityVersion changes with each update of the catalog row of the replica identity's index.
+	IdentityVersion string
 	// SchemaVersion changes with each update of the catalog row of its schema.
 	SchemaVersion string
 	// ColumnCount includes dropped columns.

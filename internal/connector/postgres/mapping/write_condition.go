@@ -15,7 +15,7 @@ import (
 // readSettings make a write's session print values as that of a read does.
 var readSettings = func() map[string]string {
 	settings := maps.Clone(OutputSettings)
-	settings["search_path"] = "pg_catalog, pg_temp"
+	settings["search_path"], settings["constraint_exclusion"] = "pg_catalog, pg_temp", "off"
 	return settings
 }()
 
