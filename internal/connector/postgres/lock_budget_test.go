@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/connector/postgres/mapping"
 	"example.com/lodestar/internal/connector/postgres/postgrestest"
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/host"
 )
 
@@ -115,15 +117,23 @@ func TestReadThatNeedsOverHalfOfTheLockTableIsRefused(t *testing.T) {
 }
 
 func TestReadsAboveTheirShareOfTheLockTableRunAlone(t *testing.T) {
-	f := newFleet(t, buildSalesSchema(20), smallLockTable...).start(saleTable)
+	f := newFleet(t, buildSalesSchema(70), smallLockTable...).start(saleTable)
 	family := f.awaitFamily("sale")
 	release, err := f.connector.reserveLocks(t.Context(), family, family.LockCounts.Table)
 	f.requireNoError(err)
 	f.expectValue("sale:7:1", "7")
-	ctx, cancel := context.WithTimeout(t.Context(), pollInterval)
-	defer cancel()
-	if _, err := f.connector.reserveLocks(ctx, family, family.LockCounts.Table); err == nil {
-		t.Error("a second read of all partitions was admitted, expected it to wait for the first")
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	waiting, published := &reader{session: &session{connector: f.connector, ctx: ctx}, catalog: f.openRowReader()}, f.backend.GetFamilies()["sale"]
+	_, overheadErr := waiting.CountPageOverhead(published, nil)
+	_, pageErr := waiting.ReadPage(cdc.PageQuery{Family: published, RowCount: 1}, nil)
+	_, sampleErr := waiting.SampleKeys(published, 1)
+	waiting.hasShortTimeout = true
+	_, unlockedErr := waiting.ListUnlockedKeys(published, nil)
+	for index, err := range []error{overheadErr, pageErr, sampleErr, unlockedErr} {
+		if !errors.Is(err, errWideReadTimeout) {
+			t.Errorf("read %d of all partitions has the error %v, expected it to wait for the first", index, err)
+		}
 	}
 	release()
 	f.requireNoError(f.export("/export", host.ExportOptions{}))

@@ -25,7 +25,7 @@ func (r *reader) ListUnlockedKeys(family *cdc.Family, keys [][]string) (indexes 
 	}
 	f, condition := getMapping(family), r.unlockedConditions[family.Name]
 	if now := time.Now(); now.After(condition.expiresAt) {
-		condition.text, err = queryText(r.session.ctx, r.catalog.conn, f.BuildUnlockedCondition())
+		condition.text, err = r.queryUnlockedCondition(f)
 		condition.expiresAt = now.Add(unlockedConditionLifetime)
 	}
 	if condition.text != "" {
@@ -38,6 +38,16 @@ func (r *reader) ListUnlockedKeys(family *cdc.Family, keys [][]string) (indexes 
 	}
 	r.unlockedConditions[family.Name] = condition
 	return indexes, classifyError(f, err)
+}
+
+// queryUnlockedCondition locks each partition whose bounds it reads, but no index.
+func (r *reader) queryUnlockedCondition(f *mapping.Family) (string, error) {
+	release, err := r.session.reserveLocks(r.session.ctx, f, len(f.Table.Members))
+	if err != nil {
+		return "", err
+	}
+	defer release()
+	return queryText(r.session.ctx, r.catalog.conn, f.BuildUnlockedCondition())
 }
 
 func (r *reader) routeKeys(query mapping.Statement) (indexes []int, _ error) {
