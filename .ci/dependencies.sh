@@ -30,8 +30,8 @@ fi
 
 # The monitoring tests drive the status page in Chromium, and run the alert rules in Prometheus. The
 # scale scripts need curl, the compatibility tests phpredis and HAProxy, and the stages jq and shellcheck.
-# The failover tests run Patroni with etcd, and the Kubernetes tests iproute2. Installing these needs root on Debian.
-debian_packages=(chromium curl etcd-server fonts-dejavu-core haproxy iproute2 jq patroni php-cli php-redis prometheus python3-etcd shellcheck)
+# The failover tests run Patroni with etcd, the Kubernetes tests iproute2, and the log's model spin. Installing these needs root on Debian.
+debian_packages=(chromium curl etcd-server fonts-dejavu-core haproxy iproute2 jq patroni php-cli php-redis prometheus python3-etcd shellcheck spin)
 if ! dpkg --status "${debian_packages[@]}" >/dev/null 2>&1; then
   .ci/retry apt-get update -qq
   DEBIAN_FRONTEND=noninteractive .ci/retry apt-get install -qq --no-install-recommends "${debian_packages[@]}"

@@ -180,6 +180,9 @@
 | --- | --- |
 | [empty-replaced-log-host.md](defects/log/empty-replaced-log-host.md) | An empty replaced log host let an old disk prove a stale head |
 | [forgotten-vote-elects-two-leaders.md](defects/log/forgotten-vote-elects-two-leaders.md) | One rolled-back log disk gave two leaders |
+| [exchange-of-votes-stops-the-log.md](defects/log/exchange-of-votes-stops-the-log.md) | The log stopped while the spare took or returned a vote |
+| [stalled-spare-is-promoted.md](defects/log/stalled-spare-is-promoted.md) | A spare with a stalled disk stopped every write |
+| [stop-record-blocks-other-ports.md](defects/log/stop-record-blocks-other-ports.md) | After a clean stop, `up` on other ports never started |
 | [full-log-disk.md](defects/log/full-log-disk.md) | Log replicas with full disks never started again |
 | [handover-with-slow-log-disks.md](defects/log/handover-with-slow-log-disks.md) | With two slow disks, the leader gave up a working leadership |
 | [joins-forgotten-by-a-new-leader.md](defects/log/joins-forgotten-by-a-new-leader.md) | A region stayed unbalanced after a change of leader |

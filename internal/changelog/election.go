@@ -5,6 +5,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/lodestar/internal/changelog/storage"
+	"example.com/lodestar/internal/format/wire"
 )
 
 // Timers, in ticks of tickInterval.
@@ -85,6 +86,19 @@ func (r *raftDriver) startCampaign() {
 	if r.recovery.isCaughtUp() && r.isVoter() {
 		_ = r.node.Campaign() // Raft ignores it while a membership change is unapplied
 		r.election.ticksToCampaign = preVoteRetryTicks + r.options.ReplicaIndex
+	}
+}
+
+// adoptCommit applies a membership change that the sender of status has applied. Otherwise a replica with the longest
+// log may not know that it is a voter, so it would neither campaign nor grant the vote that the others need.
+func (r *raftDriver) adoptCommit(status *wire.ReplicaStatus) {
+	if !r.recovery.isVerified() || !r.storage.HasAnyUnappliedChange() || status.LogID != r.storage.LogID || r.node.BasicStatus().Lead != raft.None {
+		return
+	}
+	r.processReadyStates() // brings the storage up to date with this turn's messages
+	if term, err := r.storage.Term(status.AppliedIndex); err == nil && term == status.AppliedTerm && status.AppliedIndex > r.storage.Commit {
+		r.storage.Commit = status.AppliedIndex
+		r.startNode() // Raft takes a commit index only from a leader or from its storage.
 	}
 }
 

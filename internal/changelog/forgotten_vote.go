@@ -11,6 +11,8 @@ import (
 //
 //   - A leader first commits a new entry without the replica. The candidate lacks it, so that quorum refuses it.
 //   - A status comes with a new vote nonce. A request from before has an earlier one, so the status's sender refuses it.
+//
+// testdata/model checks both rules.
 
 // pendingConfirmation is a leader's progress in confirming one run of a peer.
 type pendingConfirmation struct {

@@ -38,6 +38,9 @@ type leadership struct {
 	proposedHead keyspace.Index
 	// membershipIndex is at or past the last membership change that was proposed.
 	membershipIndex uint64
+	// probeIndex is the last entry that probeLearner has proposed, at probedAt, or 0.
+	probeIndex uint64
+	probedAt   clock.Instant
 	// confirmations is indexed by rank, and nil until the leader serves.
 	confirmations []pendingConfirmation
 	// nextTransferAt outlives the rest, which a failed transfer resets.
@@ -67,7 +70,7 @@ func (r *raftDriver) updateLeadership() {
 
 // repairMembership takes one step towards making each peer a voter under the
 // member ID that it reports: remove the old member, add a learner, promote it.
-// The spare is promoted only while a replica is dead.
+// The spare is promoted only while a regular replica is dead or has no vote.
 func (r *raftDriver) repairMembership() {
 	if r.storage.Applied.Index < r.leadership.membershipIndex {
 		return
@@ -85,7 +88,8 @@ func (r *raftDriver) repairMembership() {
 			changeType = raftpb.ConfChangeAddLearnerNode
 		case current.ID != id || !r.isInRaftConfig(id):
 			changeType, id = raftpb.ConfChangeRemoveNode, current.ID
-		case !current.IsVoter && p.status.IsCaughtUp && r.isReplicatingTo(id) && (!r.isSpare(p.rank) || r.findDeadPeer() != nil):
+		case !current.IsVoter && p.status.IsCaughtUp && r.isReplicatingTo(id) &&
+			(!r.isSpare(p.rank) || r.lacksRegularVoter() || r.findDeadPeer() != nil) && r.probeLearner(id):
 			changeType = raftpb.ConfChangeAddNode
 		default:
 			continue
@@ -93,6 +97,23 @@ func (r *raftDriver) repairMembership() {
 		r.proposeConfChange(changeType, id)
 		return
 	}
+}
+
+// probeLearner reports whether the learner id may be promoted. If that enlarges the quorum, a stalled disk would
+// stop the commits, so the learner must have stored a recent entry, and the voters too. It proposes one if necessary.
+func (r *raftDriver) probeLearner(id storage.MemberID) bool {
+	if rankSet(r.storage.Applied.GetVoterRanks()).count()%2 == 0 {
+		return true
+	}
+	state := &r.leadership
+	if min(r.getProgress(id).Match, r.storage.Applied.Index) < state.probeIndex {
+		return false
+	}
+	if state.probeIndex != 0 && r.env.Now().Sub(state.probedAt) <= slowWriteDuration {
+		return true
+	}
+	state.probeIndex, state.probedAt = r.proposeEmptyEntry(), r.env.Now()
+	return false
 }
 
 func (r *raftDriver) proposeConfChange(changeType raftpb.ConfChangeType, id storage.MemberID) {

@@ -132,6 +132,8 @@ func (r *raftDriver) broadcastStatus() {
 		WitnessOffer: r.witness.offer, IsStopped: r.stop != nil, StopID: r.getStopID(), Witnessed: r.witness.WitnessedStop,
 		DirectoryLockID: r.options.DirectoryLockID, EndedStopID: r.recovery.endedStopID,
 		Incarnations: r.incarnations.known, UnsavedRanks: uint64(r.getUnsavedRanks()), VoteNonce: r.getVoteNonce(),
+		AppliedTerm: r.storage.Applied.Term, AppliedIndex: r.storage.Applied.Index,
+		UnappliedChangeIndex: r.storage.GetLastUnappliedChangeIndex(), SparePartners: uint64(r.getSparePartners()),
 	}
 	for _, p := range r.peers {
 		status.IsAwaitingWitness = r.isAwaitingWitness(p.rank)
@@ -180,6 +182,7 @@ func (r *raftDriver) handleStatus(conn rpc.Conn, status *wire.ReplicaStatus) err
 	if !status.IsVerified && r.isServingLeader() && r.isFormerProcessFenced(p) {
 		r.requestConfirmation(p)
 	}
+	r.adoptCommit(status)
 	r.updateWitness(p)
 	r.verifyByWitness(p)
 	r.checkWitnessStatus(p)

@@ -84,7 +84,7 @@ func (r *raftDriver) CheckReady() error {
 		return errors.New("the log has no leader")
 	case !r.recovery.isCaughtUp() || r.storage.Applied.Term != r.storage.CurrentTerm || r.isLagging():
 		return errors.New("catching up with the leader")
-	case r.isSpare(r.options.ReplicaIndex) && r.storage.Applied.Spare == storage.Member{ID: r.storage.MemberID}:
+	case r.isSpare(r.options.ReplicaIndex) && r.storage.Applied.Spare == storage.Member{ID: r.storage.MemberID} && !r.lacksRegularVoter():
 		return nil
 	case !r.isVoter() || r.durableVoterID != r.storage.MemberID:
 		return errors.New("waiting to become a voter")

@@ -36,7 +36,7 @@ type recovery struct {
 	startedAt clock.Instant
 	// endedStopID is that of a stop whose witness was an earlier run that has exited, or 0.
 	endedStopID uint64
-	// confirmedPosition is the leader's last position in a Confirmation, that of a witnessed stop, or nil.
+	// confirmedPosition is the leader's last position in a Confirmation, that of a witnessed stop, the last one that statuses showed, or nil.
 	confirmedPosition *storage.LogPosition
 	// isListAnnounced is true once the operator has confirmed Options.Replicas in this run (SetLogReplicas).
 	isListAnnounced bool
@@ -53,9 +53,9 @@ func (r *recovery) isCaughtUp() bool { return r.phase == phaseCaughtUp }
 // position falls when a peer turns out to have lost entries that were never
 // durable, since no log could reach it otherwise.
 func (r *raftDriver) getRequiredPosition() (required storage.LogPosition, isKnown bool) {
-	confirmed := r.recovery.confirmedPosition
+	confirmed, needsSpare := r.recovery.confirmedPosition, r.needsStatusOfSpare()
 	for _, p := range r.peers {
-		if p.leastPosition.Compare(required) > 0 {
+		if p.leastPosition.Compare(required) > 0 && (needsSpare || !r.isSpare(p.rank)) {
 			required = p.leastPosition
 		}
 	}
@@ -74,6 +74,9 @@ func (r *raftDriver) hasHeardAllVoters() bool {
 		if p.status != nil && p.status.LogID == r.storage.LogID {
 			ranks |= cmp.Or(rankSet(p.status.RequiredRanks), r.getRegularRanks())
 		}
+	}
+	if !r.needsStatusOfSpare() {
+		ranks &= r.getRegularRanks()
 	}
 	heard := rankSet(1) << r.options.ReplicaIndex
 	sameLog, needsSpare := heard, ranks&^r.getRegularRanks() != 0
@@ -96,6 +99,7 @@ func (r *raftDriver) advanceRecovery() {
 	if !isKnown {
 		return
 	}
+	r.recovery.confirmedPosition = &required // A later membership may need a status that never comes.
 	if !r.recovery.isVerified() {
 		var term uint64
 		for _, p := range r.peers {

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/lodestar/internal/changelog/storage"
+	"example.com/lodestar/internal/format/wire"
 )
 
 // The spare has the rank after those of the regular replicas. It follows the log as a learner, so that it can
@@ -37,22 +38,61 @@ func (r *raftDriver) getSpareHostPort() string {
 	return r.options.Replicas[len(r.options.Replicas)-1].HostPort
 }
 
-// getRequiredRanks returns the replicas that a quorum may include, by this replica's log. Those are the
-// regular ones, unless the spare may be a voter: then it is added, and those that cannot be voters are omitted.
-func (r *raftDriver) getRequiredRanks() rankSet {
-	mayVote := func(rank int) bool {
-		return r.storage.Applied.GetMember(rank).IsVoter || r.storage.HasUnappliedPromotion(rank)
+// getRequiredRanks returns the replicas that a quorum may include, by this replica's log. It returns every regular
+// one instead of a sole voter, which could not otherwise tell that its disk is old.
+func (r *raftDriver) getRequiredRanks() (ranks rankSet) {
+	for _, voters := range r.storage.ListVoterRanks() {
+		ranks |= rankSet(voters)
 	}
-	ranks, spareRank := r.getRegularRanks(), r.options.countRegularReplicas()
-	if !mayVote(spareRank) {
-		return ranks
+	if ranks.count() < 2 {
+		return ranks | r.getRegularRanks()
 	}
-	for rank := range spareRank {
-		if !mayVote(rank) {
-			ranks &^= 1 << rank
+	return ranks
+}
+
+// getSparePartners returns the replicas that may form a quorum with the spare alone, by this replica's log.
+func (r *raftDriver) getSparePartners() (partners rankSet) {
+	voterRanks := r.storage.ListVoterRanks()
+	if applied := rankSet(voterRanks[0]); applied.count() == 4 && applied.contains(r.options.countRegularReplicas()) {
+		// A replica that has not applied the last change still counts the voters before it.
+		if r.storage.PreviousVoterRanks == 0 {
+			return applied
+		}
+		voterRanks = append(voterRanks, r.storage.PreviousVoterRanks)
+	}
+	for _, ranks := range voterRanks {
+		if voters := rankSet(ranks); voters.count() <= 3 && voters.contains(r.options.countRegularReplicas()) {
+			partners |= voters
 		}
 	}
-	return ranks | 1<<spareRank
+	return partners
+}
+
+// needsStatusOfSpare reports whether this replica may have formed a quorum with the spare alone. Otherwise a
+// regular replica has whatever it has promised, and the vote nonces end any candidacy of the spare (I8).
+func (r *raftDriver) needsStatusOfSpare() bool {
+	statuses := []*wire.ReplicaStatus{{
+		AppliedIndex: r.storage.Applied.Index, UnappliedChangeIndex: r.storage.GetLastUnappliedChangeIndex(), SparePartners: uint64(r.getSparePartners()),
+	}}
+	appliedIndex := r.storage.Applied.Index
+	for _, p := range r.peers {
+		switch {
+		case p.status == nil:
+		case p.version < wire.Version5:
+			return true
+		case p.status.LogID == r.storage.LogID:
+			statuses, appliedIndex = append(statuses, p.status), max(appliedIndex, p.status.AppliedIndex)
+		}
+	}
+	return slices.ContainsFunc(statuses, func(status *wire.ReplicaStatus) bool {
+		isOutdated := status.AppliedIndex < appliedIndex && status.UnappliedChangeIndex <= appliedIndex
+		return !isOutdated && rankSet(status.SparePartners).contains(r.options.ReplicaIndex)
+	})
+}
+
+// lacksRegularVoter reports whether a regular replica has been demoted or is rejoining.
+func (r *raftDriver) lacksRegularVoter() bool {
+	return r.getRegularRanks()&^rankSet(r.storage.Applied.GetVoterRanks()) != 0
 }
 
 func (r *raftDriver) getQuorumSize() int { return r.getRequiredRanks().count()/2 + 1 }
@@ -82,7 +122,7 @@ func (r *raftDriver) removeSurplusMember() {
 // which is no longer configured. id is 0 if there is none.
 func (r *raftDriver) findSurplusMember() (_ raftpb.ConfChangeType, id storage.MemberID) {
 	applied := &r.storage.Applied
-	hasExtraVoter := applied.Spare.IsVoter && !slices.ContainsFunc(applied.Members, func(m storage.Member) bool { return !m.IsVoter })
+	hasExtraVoter := applied.Spare.IsVoter && !r.lacksRegularVoter()
 	spare, dead := r.findPeer(len(applied.Members)), r.findDeadPeer()
 	isLeaderSpare := r.isSpare(r.options.ReplicaIndex)
 	areAllResponsive := !slices.ContainsFunc(r.peers, func(p *peer) bool { return p != spare && !p.isResponsive() })

@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -77,6 +78,20 @@ func TestWitnessThatHasExitedIsReplacedAtOnceOnAnotherMachine(t *testing.T) {
 	c.servers[0].process.Kill()
 	requireNoError(t, c.servers[0].Close())
 	c.servers[0] = &testServer{disk: c.copyDisk(0)}
+	c.startAll()
+	c.waitUntilReady()
+	c.checkAllRecords()
+}
+
+// A fleet that is stopped as a whole can leave a stop record, since its replicas exit one after another.
+func TestStoppedLogResumesAtOtherAddressesWithoutAWait(t *testing.T) {
+	c := startCluster(t, nil)
+	stopBesideWitness(c)
+	c.killReplica(0)
+	c.addresses = slices.Clone(c.addresses)
+	for rank := range c.addresses {
+		c.addresses[rank].HostPort = "log:2"
+	}
 	c.startAll()
 	c.waitUntilReady()
 	c.checkAllRecords()

@@ -159,7 +159,7 @@ type LogPeer struct {
 	ReplicaIndex int    `json:"replica_index"`
 	RPCAddr      string `json:"rpc_addr"`
 	IsResponsive bool   `json:"is_responsive"`
-	// IsOutsideQuorum marks a spare that does not vote, and a replica in whose place the spare does.
+	// IsOutsideQuorum marks a replica that does not vote: the spare, one in whose place the spare does, or one that is rejoining.
 	IsOutsideQuorum bool `json:"is_outside_quorum,omitempty"`
 }
 

@@ -53,6 +53,8 @@ type Log struct {
 	hasReportedLowSpace bool
 	// StateChanges holds the members and the origin after each retained membership change or claim.
 	StateChanges []AppliedState
+	// PreviousVoterRanks has the voters before the last applied membership change, or is 0 if this run has applied none.
+	PreviousVoterRanks uint64
 	// unappliedChanges holds the entries with a membership change that are not yet applied.
 	unappliedChanges []*CachedEntry
 	firstSegment     SegmentNumber
@@ -219,6 +221,7 @@ func (s *Log) SaveHardState() {
 func (s *Log) ResetTo(state AppliedState) {
 	s.Base, s.Applied, s.Commit = state, state, state.Index
 	s.entries, s.StateChanges, s.unappliedChanges, s.RetainedBytes = nil, nil, nil, 0
+	s.PreviousVoterRanks = 0
 	s.tailIndex, s.tailBytes, s.UnappliedBytes = state.Index+1, 0, 0
 	s.checkpointVersion = max(s.checkpointVersion, state.getFormatVersion())
 	s.generation++
@@ -258,6 +261,9 @@ func (s *Log) countEntryBytes(size int) {
 func (s *Log) ApplyNextEntry() (entry *CachedEntry, isRejected bool) {
 	info := s.GetInfo(s.Applied.Index + 1)
 	entry = info.Cached
+	if entry.ConfChange != nil {
+		s.PreviousVoterRanks = s.Applied.GetVoterRanks()
+	}
 	hadCommits := s.Applied.Origin.HasCommits
 	if isRejected = s.Applied.Apply(entry); !isRejected {
 		s.releaseParts(entry)
@@ -291,11 +297,23 @@ func (s *Log) HasUnappliedChange(id MemberID) bool {
 // HasAnyUnappliedChange is HasUnappliedChange for any member.
 func (s *Log) HasAnyUnappliedChange() bool { return len(s.unappliedChanges) > 0 }
 
-// HasUnappliedPromotion reports whether an entry that is not yet applied makes a member of rank a voter.
-func (s *Log) HasUnappliedPromotion(rank int) bool {
-	return slices.ContainsFunc(s.unappliedChanges, func(entry *CachedEntry) bool {
-		return entry.ConfChange.GetType() == raftpb.ConfChangeAddNode && MemberID(entry.ConfChange.GetNodeId()).GetRank() == rank
-	})
+// GetLastUnappliedChangeIndex returns the index of the last membership change that is not yet applied, or 0.
+func (s *Log) GetLastUnappliedChangeIndex() uint64 {
+	if len(s.unappliedChanges) == 0 {
+		return 0
+	}
+	return s.unappliedChanges[len(s.unappliedChanges)-1].GetIndex()
+}
+
+// ListVoterRanks returns the applied voters, and those after each change that is not yet applied.
+func (s *Log) ListVoterRanks() []uint64 {
+	state := s.Applied
+	voterRanks := []uint64{state.GetVoterRanks()}
+	for _, entry := range s.unappliedChanges {
+		state.applyConfChange(entry.ConfChange)
+		voterRanks = append(voterRanks, state.GetVoterRanks())
+	}
+	return voterRanks
 }
 
 // GetEntryAge returns the time since this replica stored the entry at index.

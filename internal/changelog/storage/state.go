@@ -166,6 +166,16 @@ func (s *AppliedState) GetMember(rank int) Member {
 	return s.Members[rank]
 }
 
+// GetVoterRanks returns a bit for the rank of each voter.
+func (s *AppliedState) GetVoterRanks() (ranks uint64) {
+	for rank := range len(s.Members) + 1 {
+		if s.GetMember(rank).IsVoter {
+			ranks |= 1 << rank
+		}
+	}
+	return ranks
+}
+
 func (s *AppliedState) applyConfChange(change *raftpb.ConfChange) {
 	id := MemberID(change.GetNodeId())
 	member := Member{ID: id, IsVoter: change.GetType() == raftpb.ConfChangeAddNode}

@@ -92,6 +92,10 @@ type ReplicaStatus struct {
 	UnsavedRanks uint64
 	// VoteNonce is repeated in a request for the sender's vote. It changes whenever the sender connects to a replica.
 	VoteNonce uint64
+	// AppliedTerm and AppliedIndex identify the sender's last applied entry. UnappliedChangeIndex is that of its last membership change after it, or 0.
+	AppliedTerm, AppliedIndex, UnappliedChangeIndex uint64
+	// SparePartners has a bit for each replica that may form a quorum with the spare alone, by the sender's log.
+	SparePartners uint64
 }
 
 // WitnessedStop is the stop of another replica that a witness holds, or zero.
@@ -141,6 +145,10 @@ func (m *ReplicaStatus) Code(c *Codec) {
 		Slice(c, &m.Incarnations, Int)
 		Int(c, &m.UnsavedRanks)
 		Int(c, &m.VoteNonce)
+		Int(c, &m.AppliedTerm)
+		Int(c, &m.AppliedIndex)
+		Int(c, &m.UnappliedChangeIndex)
+		Int(c, &m.SparePartners)
 	}
 }
 
