@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"syscall"
 
@@ -43,4 +45,20 @@ func describeDirectoryLock(path string) wire.DirectoryLock {
 		return wire.DirectoryLock{}
 	}
 	return wire.DirectoryLock{ID: xxh3.Hash(fmt.Append(bootID, directory.Dev, directory.Ino)), AcquiredAt: int64(clock.Now())}
+}
+
+// lockAddress excludes every other process with address from this network namespace, until unlock is called or the
+// process exits. lockID is equal only for processes that exclude each other, whatever their directories. It is 0 without a lock.
+func lockAddress(ctx context.Context, address string) (lockID uint64, unlock func()) {
+	var namespace syscall.Stat_t
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if errors.Join(err, syscall.Stat("/proc/self/ns/net", &namespace)) != nil {
+		return 0, func() {}
+	}
+	// The RPC port itself is released before the process's last message. An abstract socket leaves no file.
+	socket, err := new(net.ListenConfig).ListenPacket(ctx, "unixgram", fmt.Sprintf("@lodestar-%x", xxh3.HashString(address)))
+	if err != nil {
+		return 0, func() {}
+	}
+	return xxh3.Hash(fmt.Append(bootID, namespace.Ino, " ", address)), func() { _ = socket.Close() }
 }

@@ -38,6 +38,8 @@ func (c *logCommand) runReplica(ctx context.Context, participant *provision.LogP
 		return err
 	}
 	defer unlock()
+	addressLockID, unlockAddress := lockAddress(ctx, process.Self.RPCAddr)
+	defer unlockAddress()
 	if err := participant.PrepareDirectory(process); err != nil {
 		return err
 	}
@@ -48,7 +50,7 @@ func (c *logCommand) runReplica(ctx context.Context, participant *provision.LogP
 	process.Loop.Do(func() {
 		replica, err = changelog.NewReplica(process.Loop, changelog.Options{
 			FS: vfs.Default, Directory: process.DataDirectory, Replicas: fleet.ListRPCAddresses(pki.RoleLog), ReplicaIndex: process.Self.Index,
-			HasSpare: fleet.Log.HasSpare(), DirectoryLockID: describeDirectoryLock(process.DataDirectory).ID,
+			HasSpare: fleet.Log.HasSpare(), DirectoryLockID: describeDirectoryLock(process.DataDirectory).ID, AddressLockID: addressLockID,
 			Shard: fleet.GetShard(), GetWallTime: time.Now, OnFailure: func(cause error) { cancel(fmt.Errorf("%w: %w", daemon.ErrFatal, cause)) },
 			Retention: fleet.Log.Retention.Duration, RetentionBytes: int64(fleet.Log.RetentionBytes),
 			InitialNodes: fleet.Cache.InitialNodes, FailureGrace: fleet.Cache.FailureGrace.Duration, LockedNodes: fleet.Emulation.LockedNodes,

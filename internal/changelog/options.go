@@ -24,6 +24,8 @@ type Options struct {
 	// DirectoryLockID identifies a lock that the process holds until its exit, so that two
 	// processes with the same ID never run at once. The default matches no other process.
 	DirectoryLockID uint64
+	// AddressLockID, unless 0, is the same for a lock that does not depend on the directory, which may have been replaced.
+	AddressLockID uint64
 	// Replicas lists all replicas in order of preference for leadership. The
 	// order is the same everywhere, and ReplicaIndex selects this replica.
 	Replicas     []rpc.Address

@@ -130,7 +130,7 @@ func (r *raftDriver) broadcastStatus() {
 		HasOrigin: r.origin.isSteady(), HasSlowWrites: r.hasSlowWrites(),
 		SpareHostPort: r.getSpareHostPort(), RequiredRanks: uint64(r.getRequiredRanks()),
 		WitnessOffer: r.witness.offer, IsStopped: r.stop != nil, StopID: r.getStopID(), Witnessed: r.witness.WitnessedStop,
-		DirectoryLockID: r.options.DirectoryLockID, EndedStopID: r.recovery.endedStopID,
+		DirectoryLockID: r.options.DirectoryLockID, AddressLockID: r.options.AddressLockID, EndedStopID: r.recovery.endedStopID,
 		Incarnations: r.incarnations.known, UnsavedRanks: uint64(r.getUnsavedRanks()), VoteNonce: r.getVoteNonce(),
 		AppliedTerm: r.storage.Applied.Term, AppliedIndex: r.storage.Applied.Index,
 		UnappliedChangeIndex: r.storage.GetLastUnappliedChangeIndex(), SparePartners: uint64(r.getSparePartners()),

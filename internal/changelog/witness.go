@@ -102,7 +102,8 @@ func (r *raftDriver) advanceStop() {
 func (r *raftDriver) leaveRaft(witness *peer) {
 	r.options.Logger.Info("a voter is down; making the other one the witness of this stop", "replica_index", witness.rank)
 	r.stop = &ownStop{witness: witness, record: storage.StopRecord{
-		ID: witness.status.WitnessOffer, WitnessRank: witness.rank, WitnessHostPort: witness.status.HostPort, WitnessLockID: witness.status.DirectoryLockID,
+		ID: witness.status.WitnessOffer, WitnessRank: witness.rank, WitnessHostPort: witness.status.HostPort,
+		WitnessLockID: witness.status.DirectoryLockID, WitnessAddressLockID: witness.status.AddressLockID,
 		Identity: r.storage.Identity, Term: r.storage.CurrentTerm, Position: r.storage.GetLastPosition(),
 	}}
 	r.recovery.phase, r.leadership = phaseUnverified, leadership{}
@@ -186,6 +187,8 @@ func (r *raftDriver) checkWitnessStatus(p *peer) {
 		r.discardStopRecord("the witness has exited")
 	case record.WitnessLockID != 0 && p.status.DirectoryLockID == record.WitnessLockID:
 		r.discardStopRecord("the holder of the witness's directory lock does not hold the stop")
+	case record.WitnessAddressLockID != 0 && p.status.AddressLockID == record.WitnessAddressLockID:
+		r.discardStopRecord("the holder of the witness's address lock does not hold the stop")
 	case record.WitnessLockID == 0 && p.status.HostPort == record.WitnessHostPort:
 		r.discardStopRecord("the record is of an earlier release, whose witness leaves no record of its end")
 	}

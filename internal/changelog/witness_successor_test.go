@@ -83,6 +83,16 @@ func TestWitnessThatHasExitedIsReplacedAtOnceOnAnotherMachine(t *testing.T) {
 	c.checkAllRecords()
 }
 
+func TestWitnessIsReplacedAtOnceInANewDirectoryOfItsMachine(t *testing.T) {
+	c := startCluster(t, func(options *Options) { options.AddressLockID = uint64(options.ReplicaIndex) + 1 })
+	stopBesideWitness(c)
+	c.killReplica(0)
+	c.servers[0] = &testServer{disk: vfs.NewCrashableMem()}
+	c.startAll()
+	c.waitUntilReady()
+	c.checkAllRecords()
+}
+
 // A fleet that is stopped as a whole can leave a stop record, since its replicas exit one after another.
 func TestStoppedLogResumesAtOtherAddressesWithoutAWait(t *testing.T) {
 	c := startCluster(t, nil)
@@ -101,7 +111,7 @@ func TestStopRecordWithoutALockIDIsRead(t *testing.T) {
 	record := storage.StopRecord{ID: 1, WitnessHostPort: "log:1", Term: 2}
 	data := wire.Append(nil, &record)
 	var decoded storage.StopRecord
-	if err := wire.Decode(data[:len(data)-1], &decoded); err != nil || decoded != record {
+	if err := wire.Decode(data[:len(data)-2], &decoded); err != nil || decoded != record {
 		t.Fatalf("record = %+v (%v), expected %+v", decoded, err, record)
 	}
 }

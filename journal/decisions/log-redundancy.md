@@ -43,9 +43,10 @@ The first version took a new process at A's address for proof. A DNS name moves 
 | A probes its own name, and drops the stop if another process answers. | Rejected. A host that is cut off keeps its DNS cache, and a pod resolves its own name locally. |
 | The successor has A's directory. | Rejected. A snapshot of a hung process's volume looks the same. |
 | The successor holds A's directory lock: the same boot ID, device and inode. | Built. The kernel excludes A. It covers a crash, but no reboot or moved volume. |
+| The successor holds a lock on A's address: an abstract socket, with the same boot ID and network namespace. | Built later. A witness whose directory was deleted and created again has another inode and no file, so its restart on the same machine waited 5.5 minutes. The RPC port would not do: it is closed before the last turn. |
 | A saves the stop's ID after its last message. | Built. Any copy of that file is true. An orderly shutdown of a whole fleet often leaves a record, and must not wait. |
 | The operator removes the record. | Kept, but alone it would turn a power loss in that state into an outage without end. |
-| The stop expires. | Built, although rejected above. With the two others, the constant delays only a witness whose machine was lost, so it can be 5 minutes. |
+| The stop expires. | Built, although rejected above. With the others, the constant delays only a witness whose machine was lost, so it can be 5 minutes. |
 
 The price: a restart of over 5 minutes now waits for the third voter, and in the last case alone safety rests on A's clock counting its pause. The rule on addresses is deleted.
 A witness of 5d96ac2b has no expiry, so a replica chooses none. A record of that release keeps its rule, for the one restart of the upgrade.

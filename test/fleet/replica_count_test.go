@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -64,6 +65,22 @@ func TestFleetSurvivesCleanRestartsWhileOneLogReplicaIsDown(t *testing.T) {
 		d.expectReplicatedWrite(fmt.Sprintf("reviews:%d", index), token)
 		t.Logf("a write and a strict read ended %v after the SIGTERM to %s", time.Since(startedAt), replica.Name)
 	}
+}
+
+// The former directory is kept, so that the new one has another inode and so another lock.
+func TestWitnessRestartsInANewDirectoryWithoutAWait(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux identifies a lock")
+	}
+	d, replicas, token := startDeploymentWithReplicas(t, "", "us", "eu", "ap")
+	d.killMachine(replicas[2])
+	d.expectReplicatedWrite("reviews:0", token)
+	replicas[1].child.stopWithSignal(syscall.SIGTERM, "")
+	d.killMachine(replicas[0])
+	directory := filepath.Join(replicas[0].directory, "data", replicas[0].Name)
+	requireSuccess(t, os.Rename(directory, directory+"-former"))
+	d.startMachines(replicas...)
+	d.expectReplicatedWrite("reviews:1", token)
 }
 
 func (d *deployment) waitForStatusLine(pattern string) {

@@ -20,8 +20,8 @@ type StopRecord struct {
 	Identity
 	Term     uint64
 	Position LogPosition
-	// WitnessLockID identifies the witness's lock on its directory. Release 5d96ac2b wrote none.
-	WitnessLockID uint64
+	// WitnessLockID identifies the witness's lock on its directory, and WitnessAddressLockID that on its address. Release 5d96ac2b wrote neither.
+	WitnessLockID, WitnessAddressLockID uint64
 }
 
 // Code implements wire.Coder.
@@ -37,6 +37,7 @@ func (r *StopRecord) Code(c *wire.Codec) {
 	wire.Int(c, &r.Position.Index)
 	if !c.IsDecoding() || c.HasUnreadBytes() {
 		wire.Int(c, &r.WitnessLockID)
+		wire.Int(c, &r.WitnessAddressLockID)
 	}
 }
 

@@ -80,8 +80,8 @@ type ReplicaStatus struct {
 	StopID    uint64
 	Witnessed WitnessedStop
 
-	// DirectoryLockID is equal only for runs that exclude each other. It is 0 before Version5.
-	DirectoryLockID uint64
+	// DirectoryLockID is equal only for runs that exclude each other, as is AddressLockID unless it is 0. Both are 0 before Version5.
+	DirectoryLockID, AddressLockID uint64
 	// EndedStopID is that of a stop whose witness was an earlier run on the sender's directory, and has exited, or 0.
 	EndedStopID uint64
 	// IsAwaitingWitness means that a run with the recipient's index may hold the stop StopID.
@@ -149,6 +149,7 @@ func (m *ReplicaStatus) Code(c *Codec) {
 		Int(c, &m.AppliedIndex)
 		Int(c, &m.UnappliedChangeIndex)
 		Int(c, &m.SparePartners)
+		Int(c, &m.AddressLockID)
 	}
 }
 
