@@ -29,6 +29,7 @@
 | [traffic-by-family.md](decisions/traffic-by-family.md) | Sampling reads by family and hot keys, and the commands of Redis tools |
 | [large-values.md](decisions/large-values.md) | Copies, prefetches and buffers for values from 1 KiB to 1 MiB, and paired measurement on a busy machine |
 | [log.md](decisions/log.md) | One Raft group, its storage, elections and rejoin |
+| [log-model.md](decisions/log-model.md) | An exhaustive model of the rules that the log adds to Raft |
 | [log-redundancy.md](decisions/log-redundancy.md) | Clean restarts with a replica down, and the spare |
 | [log-replay.md](decisions/log-replay.md) | Replaying the log on a node, and serving it from a replica |
 | [log-catch-up.md](decisions/log-catch-up.md) | Pacing replicas and nodes that are behind, after a heal or a leader's return |
@@ -183,6 +184,7 @@
 | [exchange-of-votes-stops-the-log.md](defects/log/exchange-of-votes-stops-the-log.md) | The log stopped while the spare took or returned a vote |
 | [stalled-spare-is-promoted.md](defects/log/stalled-spare-is-promoted.md) | A spare with a stalled disk stopped every write |
 | [stop-record-blocks-other-ports.md](defects/log/stop-record-blocks-other-ports.md) | After a clean stop, `up` on other ports never started |
+| [wiped-witness-waits.md](defects/log/wiped-witness-waits.md) | A witness that restarted in a new directory kept the log waiting |
 | [full-log-disk.md](defects/log/full-log-disk.md) | Log replicas with full disks never started again |
 | [handover-with-slow-log-disks.md](defects/log/handover-with-slow-log-disks.md) | With two slow disks, the leader gave up a working leadership |
 | [joins-forgotten-by-a-new-leader.md](defects/log/joins-forgotten-by-a-new-leader.md) | A region stayed unbalanced after a change of leader |

@@ -64,8 +64,14 @@ func TestForgottenVoteElectsNoDemotedSpare(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startClusterWithSpare(t, nil)
 			c.replaceWithSpare(2)
-			c.startReplica(2)
 			spare := c.servers[spareRank]
+			spare.process.Listen(messageFilter{spare.Replica, func(message wire.Message) bool {
+				status, isStatus := message.(*wire.ReplicaStatus)
+				return !isStatus || status.AppliedIndex <= spare.storage.Applied.Index // A later one would bring the commit.
+			}})
+			spare.process.ResetConnections()
+			c.Run(time.Second)
+			c.startReplica(2)
 			c.waitUntil("the spare has its demotion", 5*time.Second, func() bool { return spare.storage.HasUnappliedChange(spare.storage.MemberID) })
 			c.setBlocked(0, spareRank, true)
 			c.Run(3 * roundTrip)

@@ -119,6 +119,19 @@ func TestRebootedReplicaIsVerifiedOnlyAfterItsPeersHaveSavedItsIncarnation(t *te
 	}
 }
 
+// Only the write of the incarnations is slow, so the leader can commit the entry that precedes a confirmation.
+func TestLeaderConfirmsARebootedReplicaOnlyAfterAQuorumHasSavedItsIncarnation(t *testing.T) {
+	c := startCluster(t, nil)
+	c.publishRecords(10)
+	c.servers[1].incarnations.isSaving = true
+	c.rebootReplica(2)
+	if c.Run(2 * time.Second); c.servers[2].recovery.isVerified() {
+		t.Fatal("replica 2 is verified before replica 1 has saved its incarnation")
+	}
+	c.servers[1].incarnations.isSaving = false
+	c.waitUntilReady()
+}
+
 func TestFleetRecoversFromAPowerLossBesideAnUnwritableDisk(t *testing.T) {
 	c := startCluster(t, nil)
 	c.publishRecords(10)

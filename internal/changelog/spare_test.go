@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/changelog/storage"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/verify/testsize"
@@ -99,6 +100,9 @@ func TestVotersRestartTogetherWithoutTheReplicaThatCannotVote(t *testing.T) {
 				if server.isRunning {
 					c.restartReplica(rank, nil)
 				}
+			}
+			if spare, expected := c.servers[0].storage.Applied.Spare, (storage.Member{ID: c.servers[spareRank].storage.MemberID, IsVoter: deadRank != spareRank}); spare != expected {
+				t.Fatalf("the spare is %+v after the restart, expected %+v", spare, expected)
 			}
 			c.publishRecords(10)
 		}

@@ -102,6 +102,7 @@ The demotion first waited for the next maintenance, up to 100 ms even without ne
 The leader now proposes the demotion in the turn that applies the promotion.
 
 "Every peer" now means every replica that any heard log allows to vote, unapplied promotions included. So the three voters restart together without the dead one.
+[A model](log-model.md) later changed when the spare is promoted and awaited.
 
 ## Results
 
