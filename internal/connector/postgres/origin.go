@@ -7,6 +7,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -57,6 +58,8 @@ type connector struct {
 	slotRecord atomic.Pointer[slotRecord]
 	// session is nil while there is none.
 	session atomic.Pointer[session]
+	// settings sets mappings and standbyPolicy.
+	settings *settingsStore
 	// mappings replaces config.Tables.
 	mappings atomic.Pointer[mappingSet]
 	// standbyPolicy replaces unpromotable_standbys in config.
@@ -83,7 +86,10 @@ func Start(env *rpc.Loop, options host.Options, settings *config.Postgres) (*Ori
 	}
 	c.standbyPolicy.Store(policy)
 	c.registerStandbyMetrics(options.Registerer)
-	c.mappings.Store(newMappingSet(settings.Tables))
+	c.settings = &settingsStore{store: store, logger: options.Logger, hasReplicas: options.HasStandbys(), apply: c.applySettings}
+	if err := c.settings.loadLocal(settings); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
 	// A write can wait for a standby indefinitely, and closing env waits for the write.
 	started, err := cdc.Start(env.GetContext(), env, store, cdc.Options{Options: options, Scheduler: task.System{}, Connector: c, DatabaseName: "PostgreSQL", MetricPrefix: metricPrefix})
 	if err != nil {

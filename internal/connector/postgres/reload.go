@@ -27,13 +27,15 @@ func (o *Origin) Reload(ctx context.Context, settings *config.Postgres) error {
 	if err := o.refreshSearchPath(ctx); err != nil {
 		return fmt.Errorf("%w; nothing was reloaded", err)
 	}
-	c.standbyPolicy.Store(&standbyPolicy{hosts: c.standbyPolicy.Load().hosts, unpromotable: settings.UnpromotableStandbys})
-	c.mappings.Store(newMappingSet(settings.Tables))
-	if !o.GetBackend().IsActive() {
-		return nil // They apply at its takeover.
+	backend := o.GetBackend()
+	if err := c.settings.replaceLocal(settings, backend.IsActive); err != nil || !backend.IsActive() {
+		return err // An edit applies at its takeover, unless the active replica's settings change first.
 	}
-	if _, err := o.GetBackend().AwaitProgress(); err != nil {
+	if _, err := backend.AwaitProgress(); err != nil {
 		return fmt.Errorf("the mappings apply once the origin follows PostgreSQL again: %w", err)
+	}
+	if err := backend.AwaitMetadata(ctx); err != nil {
+		return fmt.Errorf("the log may lack the mappings, so repeat the command: %w", err)
 	}
 	return nil
 }

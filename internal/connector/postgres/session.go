@@ -217,6 +217,9 @@ func pollUntilZero(ctx context.Context, conn *pgconn.PgConn, query, argument str
 
 // Resume implements cdc.Session.
 func (s *session) Resume() error {
+	if err := s.settings.saveSelected(s.core.History); err != nil {
+		return err
+	}
 	isUpgrade, err := s.recordUpgrade()
 	if err == nil && s.prepared == nil {
 		if err = s.prepareSlot(); err == nil {

@@ -40,6 +40,9 @@ func (c *connector) DescribeFamilies() (descriptions []cdc.FamilyDescription) {
 
 // DecodeState implements cdc.Connector.
 func (c *connector) DecodeState(encoded []byte) (cdc.State, error) {
+	if err := c.settings.refresh(); err != nil {
+		return cdc.State{}, err
+	}
 	c.families.trackers = nil
 	for _, table := range c.mappings.Load().families {
 		c.families.ensureTracker(table.GetFamily())

@@ -19,6 +19,7 @@ import (
 //	"c"                      the SHA-256 of the settings, or empty; set by a release with a checksum file
 //	"d"                      the descriptor
 //	"f"                      the slot claim
+//	"g"                      the backend's settings that are in force
 //	"h"                      the last holder of an epoch
 //	"l"                      the lineage of an external database
 //	"m" + name               an index marker, as 8 bytes

@@ -13,7 +13,7 @@ import (
 // replicatedKeys are the same in every replica. Each replicated commit carries all of them, so
 // following any one replaces whatever a deposed origin has stored and never published.
 var replicatedKeys = [][]byte{
-	stateKey, stateDigestKey, lineageKey, slotClaimKey, settingsKey, leadingNoOpsKey, holderKey, preferredKey,
+	stateKey, stateDigestKey, lineageKey, slotClaimKey, settingsKey, leadingNoOpsKey, holderKey, preferredKey, backendConfigKey,
 }
 
 // metadataEntry has a nil value for a key that is not set.

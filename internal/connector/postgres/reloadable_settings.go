@@ -1,0 +1,171 @@
+package postgres
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/origin/cdc"
+	"example.com/lodestar/internal/origin/rowstore"
+)
+
+// reloadableSettings are those that a reload replaces.
+type reloadableSettings struct {
+	// Revision is random for each change of the settings in force. In those of a config file, it
+	// is the revision that was in force when an edit was first read, and 0 if no edit is known.
+	Revision             int64                  `toml:"revision"`
+	UnpromotableStandbys []string               `toml:"unpromotable_standbys,omitempty"`
+	Tables               []config.PostgresTable `toml:"tables"`
+}
+
+func (s reloadableSettings) encode() []byte {
+	encoded, err := toml.Marshal(s)
+	if err != nil {
+		panic(err) // Each field has a TOML type.
+	}
+	return encoded
+}
+
+func (s reloadableSettings) hasSameValues(other reloadableSettings) bool {
+	other.Revision = s.Revision
+	return bytes.Equal(s.encode(), other.encode())
+}
+
+// settingsStore selects between the settings that the active replica has put in force and those of this replica's config file.
+// The file's apply only if it was edited after the last change in force, so a takeover undoes no change. It is safe for concurrent use.
+type settingsStore struct {
+	store       *rowstore.Store
+	logger      *slog.Logger
+	hasReplicas bool
+	// apply passes the selected settings to the connector.
+	apply func(reloadableSettings)
+
+	mutex sync.Mutex // guards the fields below
+	// history is nil until the first session.
+	history *cdc.History
+	// stored is decoded from encoded, and is zero if that is nil.
+	local, stored reloadableSettings
+	encoded       []byte
+}
+
+// loadLocal takes the settings with which the process has started.
+func (s *settingsStore) loadLocal(settings *config.Postgres) error {
+	encoded, err := s.store.LoadLocalConfig()
+	if err != nil {
+		return fmt.Errorf("load the mappings of the previous start: %w", err)
+	}
+	if err := toml.Unmarshal(encoded, &s.local); err != nil {
+		s.logger.Warn("ignoring the damaged record of the previous start's mappings", "error", err)
+		s.local = reloadableSettings{}
+	}
+	return s.replaceLocal(settings, func() bool { return false })
+}
+
+// replaceLocal takes the settings of the config file. On the active replica they count as an edit even if they are unchanged.
+func (s *settingsStore) replaceLocal(settings *config.Postgres, isActive func() bool) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.loadStored(); err != nil {
+		return err
+	}
+	next, appliesNow := reloadableSettings{s.local.Revision, slices.Clone(settings.UnpromotableStandbys), slices.Clone(settings.Tables)}, isActive()
+	// The file of a replica with an empty directory may be of any age.
+	if appliesNow || len(s.local.Tables) > 0 && !next.hasSameValues(s.local) {
+		next.Revision = s.stored.Revision
+	}
+	if encoded := next.encode(); s.hasReplicas && !bytes.Equal(encoded, s.local.encode()) {
+		if err := s.store.SaveLocalConfig(encoded); err != nil {
+			return fmt.Errorf("save the mappings of the config file: %w", err)
+		}
+	}
+	if s.local = next; appliesNow && s.history != nil {
+		if err := s.saveLocalAsStored(); err != nil {
+			return err
+		}
+	}
+	s.applySelected()
+	return nil
+}
+
+// refresh follows the store, which another replica may have changed.
+func (s *settingsStore) refresh() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	previous := s.stored.Revision
+	err := s.loadStored()
+	if err == nil && s.stored.Revision != previous {
+		s.applySelected()
+	}
+	return err
+}
+
+// saveSelected precedes each session of the active replica, so that every commit under the selected settings carries them.
+func (s *settingsStore) saveSelected(history *cdc.History) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch s.history = history; {
+	case s.local.Revision != s.stored.Revision && s.local.hasSameValues(s.stored):
+	case s.isLocalSelected():
+		return s.saveLocalAsStored()
+	default:
+		s.logger.Warn("keeping the mappings and unpromotable_standbys that were in force, although this replica last read others from its config file: correct the file, and run lodestar reload")
+	}
+	return nil
+}
+
+func (s *settingsStore) isLocalSelected() bool {
+	return !s.hasReplicas || s.encoded == nil || s.local.Revision == s.stored.Revision
+}
+
+func (s *settingsStore) applySelected() {
+	selected := s.stored
+	if s.isLocalSelected() {
+		selected = s.local
+	}
+	s.apply(selected)
+}
+
+func (s *settingsStore) loadStored() error {
+	encoded, err := s.store.LoadBackendConfig()
+	var stored reloadableSettings
+	if err == nil && !bytes.Equal(encoded, s.encoded) {
+		if err = toml.Unmarshal(encoded, &stored); err == nil {
+			s.stored, s.encoded = stored, encoded
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("load the mappings that are in force: %w", err)
+	}
+	return nil
+}
+
+// saveLocalAsStored draws a new revision, which supersedes the edits that other replicas have read so far.
+func (s *settingsStore) saveLocalAsStored() error {
+	if !s.hasReplicas && s.encoded == nil {
+		return nil
+	}
+	next := s.local
+	next.Revision = 1 + rand.Int64N(math.MaxInt64)
+	encoded := next.encode()
+	if err := s.store.SaveBackendConfig(encoded); err != nil {
+		return fmt.Errorf("%w: %w", cdc.ErrStore, err)
+	}
+	s.stored, s.encoded = next, encoded
+	s.history.RecordMetadataChange(false)
+	return nil
+}
+
+// applySettings is the apply of c.settings.
+func (c *connector) applySettings(settings reloadableSettings) {
+	policy := *c.standbyPolicy.Load()
+	policy.unpromotable = settings.UnpromotableStandbys
+	c.standbyPolicy.Store(&policy)
+	c.mappings.Store(newMappingSet(settings.Tables))
+}

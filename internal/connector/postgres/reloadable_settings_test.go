@@ -1,0 +1,66 @@
+package postgres
+
+import (
+	"slices"
+	"testing"
+
+	"example.com/lodestar/internal/config"
+)
+
+// buildNameConfig returns the fleet's config with the column name as the value, and an unpromotable standby.
+func (f *testFleet) buildNameConfig() *config.Postgres {
+	changed := *f.config
+	changed.Tables, changed.UnpromotableStandbys = slices.Clone(changed.Tables), []string{"reports"}
+	changed.Tables[0].ValueColumn = "name"
+	return &changed
+}
+
+func (f *testFleet) restartReplica(r *testReplica, index int) *testReplica {
+	r.stop()
+	return f.waitUntilEligible(f.startReplica(index))
+}
+
+func TestTakeoverKeepsAReloadThatTheStandbyMissed(t *testing.T) {
+	for name, restartCount := range map[string]int{"running": 0, "restarted with its former file": 2} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, productsSchema)
+			f.execute("UPDATE products SET name = 'first' WHERE id = 1")
+			first, second := f.startReplicas()
+			f.requireNoError(first.Reload(t.Context(), f.buildNameConfig()))
+			f.expectValue("price:{1}", "first")
+			for range restartCount {
+				second = f.restartReplica(second, 1)
+			}
+			first.stop()
+			f.waitUntilActive(second)
+			f.execute("UPDATE products SET name = 'second' WHERE id = 1")
+			f.expectValue("price:{1}", "second")
+			if names := f.connector.standbyPolicy.Load().unpromotable; !slices.Equal(names, []string{"reports"}) {
+				t.Errorf("unpromotable_standbys is %q, expected reports", names)
+			}
+
+			// A reload at the active replica applies its file, although that is unchanged.
+			f.requireNoError(second.Reload(t.Context(), f.config))
+			f.expectValue("price:{1}", "1.00")
+		})
+	}
+}
+
+func TestTakeoverAppliesAnEditUnlessAReloadFollowedIt(t *testing.T) {
+	for name, expected := range map[string]string{"rolling restart": "first", "later reload": "1.00"} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, productsSchema)
+			first, second := f.startReplicas()
+			original := f.config
+			f.config = f.buildNameConfig()
+			second = f.restartReplica(f.restartReplica(second, 1), 1)
+			if name == "later reload" {
+				f.requireNoError(first.Reload(t.Context(), original))
+			}
+			first.stop()
+			f.waitUntilActive(second)
+			f.execute("UPDATE products SET name = 'first' WHERE id = 1")
+			f.expectValue("price:{1}", expected)
+		})
+	}
+}
