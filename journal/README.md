@@ -247,6 +247,7 @@
 | [postgres-earlier-writer.md](defects/postgres/postgres-earlier-writer.md) | A write of an earlier session could land late |
 | [postgres-former-primary.md](defects/postgres/postgres-former-primary.md) | The origin followed a former primary |
 | [postgres-gap-recovery-scope.md](defects/postgres/postgres-gap-recovery-scope.md) | Recovery from a gap waited for unrelated tables |
+| [postgres-identity-index-conflicts.md](defects/postgres/postgres-identity-index-conflicts.md) | The set-up's unique index failed the application's upserts |
 | [postgres-identity-override.md](defects/postgres/postgres-identity-override.md) | SET overrode GENERATED ALWAYS |
 | [postgres-inlined-functions.md](defects/postgres/postgres-inlined-functions.md) | A SQL function in a constraint or an index failed every miss |
 | [postgres-invisible-commits-deadlock.md](defects/postgres/postgres-invisible-commits-deadlock.md) | Commits that waited for a standby deadlocked the origin |

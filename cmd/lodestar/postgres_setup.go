@@ -116,7 +116,7 @@ func (c *postgresSetupCommand) solveProblems(ctx context.Context, database *conf
 	case !problems.HasStatements():
 		return errors.New("the database is not ready: first solve each problem above that has no statement")
 	case problems.HasManual():
-		return errors.New("the database is not ready: read the costs above, and run the statements yourself; --apply changes no replica identity to FULL, or beside another publication")
+		return errors.New("the database is not ready: read the costs above, and run the statements yourself; --apply leaves that change of a replica identity to you")
 	case !c.Apply:
 		return errors.New("the database is not ready: run the statements above, or repeat with --apply")
 	default:

@@ -22,7 +22,7 @@ CREATE INDEX ON variant (product_id);
 CREATE INDEX ON stock (variant_id);
 
 -- The category list needs the old value of deleted_at, which is nullable and so cannot be in an identity index.
--- postgres-setup --apply sets the other tables' identities, but never FULL.
+-- postgres-setup --apply sets the other tables' identities, but not one for a nullable column.
 ALTER TABLE product REPLICA IDENTITY FULL;
 
 CREATE ROLE lodestar LOGIN;

@@ -93,3 +93,37 @@ func TestSetUpUndoesItsChangesOnceATableIsUnmapped(t *testing.T) {
 	f.execute("ALTER TABLE offers DROP CONSTRAINT offer_key, DROP CONSTRAINT offers_pkey, ALTER seller DROP NOT NULL; UPDATE offers SET price = 11")
 	f.expectCached("price:{1}")
 }
+
+// Under a unique index on the list's columns, the first update would wait for the foreign key's lock, and the migrations would fail.
+func TestIdentityOfAListAddsNoConflict(t *testing.T) {
+	f := newFleet(t, variantsSchema+"; CREATE TABLE events (variant_id int REFERENCES variant)")
+	f.config.Tables = []config.PostgresTable{variantTable, variantsList}
+	f.applyAllStatements()
+	f.expectQueryResult("SELECT count(*) FROM pg_index WHERE indrelid = 'variant'::regclass AND indisunique", "1")
+	referencing := f.connect()
+	f.executeOn(referencing, "BEGIN; INSERT INTO events VALUES (9)")
+	f.execute("SET lock_timeout = '30s'; UPDATE variant SET product_id = 2 WHERE id = 9")
+	f.executeOn(referencing, "COMMIT")
+	f.execute("ALTER TABLE variant ALTER product_id DROP NOT NULL; ALTER TABLE variant DROP product_id; UPDATE variant SET price = 2")
+}
+
+func TestApplyLeavesAnIndexThatAddsConflictsToTheOperator(t *testing.T) {
+	f := newFleetAtLeast(t, 18, variantsSchema+"; ALTER TABLE variant ADD doubled int GENERATED ALWAYS AS (price * 2) VIRTUAL")
+	f.config.Tables = []config.PostgresTable{variantsList}
+	problems, err := FindProblems(t.Context(), f.config)
+	f.requireNoError(err)
+	if err := ApplyStatements(t.Context(), f.config, "", problems); !strings.Contains(fmt.Sprint(err), "no statement was run") || !strings.Contains(fmt.Sprint(problems), "ON CONFLICT") {
+		t.Fatalf("the set-up has the problems %v and the error %v, expected it to name the conflicts and to run no statement", problems, err)
+	}
+	f.runPrintedStatements("UPDATE variant SET price = 2")
+	f.requireNoError(CheckReady(t.Context(), f.config))
+}
+
+func TestSecondFleetAcceptsTheFullIdentityOfAListWithAGeneratedColumn(t *testing.T) {
+	f := newFleet(t, variantsSchema+"; ALTER TABLE variant ADD doubled int GENERATED ALWAYS AS (price * 2) STORED")
+	f.config.Tables = []config.PostgresTable{variantsList}
+	for _, f.config.Slot = range []string{"first", "second"} {
+		f.applyAllStatements()
+		f.execute("UPDATE variant SET price = 2")
+	}
+}

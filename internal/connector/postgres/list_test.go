@@ -48,7 +48,7 @@ func (f *testFleet) expectListUnchanged(key string) {
 
 func TestListFollowsItsRows(t *testing.T) {
 	sellers := config.PostgresTable{Keys: "sellers:<product_id>", Table: "variant", List: "seller:<seller>"}
-	f := startFleet(t, variantsSchema, variantTable, variantsList, sellers)
+	f := startFleet(t, variantsSchema+"; CREATE UNIQUE INDEX listed ON variant (id, product_id, seller); ALTER TABLE variant REPLICA IDENTITY USING INDEX listed", variantTable, variantsList, sellers)
 	f.expectValue("variants:{1}", formatVariants(-2, 9, 10))
 	f.expectValue("variants:{2}", formatVariants(20))
 	f.expectValue("variants:{3}", absent)
@@ -130,8 +130,7 @@ func TestFilteredListsBesideRowFamilies(t *testing.T) {
 func TestMoveWithoutTheListsReplicaIdentityIsAGap(t *testing.T) {
 	f := startFleet(t, variantsSchema, variantsList)
 	f.expectValue("variants:{1}", formatVariants(-2, 9, 10))
-	index := f.execute("SELECT indexrelid::regclass FROM pg_index WHERE indisreplident")
-	f.execute("ALTER TABLE variant REPLICA IDENTITY DEFAULT; UPDATE variant SET product_id = 2 WHERE id = 9; ALTER TABLE variant REPLICA IDENTITY USING INDEX " + index)
+	f.execute("ALTER TABLE variant REPLICA IDENTITY DEFAULT; UPDATE variant SET product_id = 2 WHERE id = 9; ALTER TABLE variant REPLICA IDENTITY FULL")
 	f.expectValue("variants:{1}", formatVariants(-2, 10))
 	f.expectValue("variants:{2}", formatVariants(9, 20))
 }

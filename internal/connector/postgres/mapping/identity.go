@@ -18,8 +18,9 @@ const (
 	indexCost         = "the build reads the table twice and blocks no write. The index takes disk space and an entry for each insert, and limits its columns to 2,704 bytes a row"
 	indexIdentityCost = "a brief exclusive lock, and the old values of the index's columns in the WAL of each delete, and of each update that changes one. " +
 		"Set another identity before a migration or a schema tool drops this index or one of its columns, or PostgreSQL rejects the table's updates. " +
-		"Until then those columns stay NOT NULL, and unique together. Like any further unique index, it can fail concurrent INSERT ... ON CONFLICT statements " +
-		"for one new row, and an update of its columns waits for the transactions that reference the row. REPLICA IDENTITY FULL avoids that, and logs each whole old row"
+		"Until then those columns stay NOT NULL, and unique together"
+	conflictCost = ". The index can also fail concurrent INSERT ... ON CONFLICT statements for one new row, " +
+		"and an update of its columns waits for the transactions that reference the row, which can deadlock"
 	fullIdentityCost = "a brief exclusive lock, and the whole old row, with its TOAST values, in the WAL of each update and delete. " +
 		"PostgreSQL then rejects the table's updates if a publication gets a column list for it, or, from version 18, if the table has a generated column that a publication omits"
 )
@@ -78,7 +79,8 @@ func (f *Family) checkIdentity(problems *Problems, member *Member, setup *Setup,
 	required := slices.DeleteFunc(mergeNames(setup.IdentityColumns, f.identityColumns), func(name string) bool { return f.Table.findColumn(name) == nil })
 	if containsAll(identity, f.identityColumns) {
 		if !isPublished && !containsAll(f.Table.listStoredNames(), identity) {
-			problems.Require(!f.Table.canIndexIdentity(required) && !f.Table.hasVirtualColumn(), "",
+			index := f.Table.findIdentityIndex(member, required)
+			problems.Require((index == nil || member.HasFullIdentity && member.addsConflicts(index)) && !f.Table.hasVirtualColumn(), "",
 				"the replica identity of %s has a generated column, so PostgreSQL 18 would reject its updates once it is published, expected an identity without one", name)
 			f.Table.requireGeneratedColumns(problems, setup)
 		}
@@ -96,11 +98,34 @@ func (f *Family) checkIdentity(problems *Problems, member *Member, setup *Setup,
 		// A subscriber, and a publication's row filter, need every column that the identity has now.
 		required = mergeNames(required, identity)
 	}
-	if index := f.Table.findIdentityIndex(member, required); index != nil {
-		addIndexIdentity(problems, member, setup, index, description)
-	} else {
-		f.addFullIdentity(problems, member, setup, description)
+	index := f.Table.findIdentityIndex(member, required)
+	if index == nil {
+		f.addFullIdentity(problems, member, setup, description+", which no unique index of NOT NULL columns can have", true)
+		return
 	}
+	if member.addsConflicts(index) {
+		var full Problems
+		if f.addFullIdentity(&full, member, setup, description+", and a unique index on those could fail concurrent writes", len(setup.OtherPublications) > 0); full.HasStatements() {
+			problems.Add(full...)
+			return
+		}
+	}
+	addIndexIdentity(problems, member, setup, index, description)
+}
+
+// addsConflicts reports whether the creation of a result of findIdentityIndex could fail concurrent writes that succeed now.
+//
+// ON CONFLICT resolves a race only in its own index, so another unique one fails it, unless two of them already do. And the update
+// of a column of any unique index locks its row against foreign keys. An index of several unique indexes' columns changes neither.
+func (m *Member) addsConflicts(created *Index) bool {
+	var columns []string
+	count := 0
+	for _, index := range m.Indexes {
+		if !index.isOwn() && containsAll(created.Columns, index.Columns) {
+			columns, count = mergeNames(columns, index.Columns), count+1
+		}
+	}
+	return created.Name == "" && (count < 2 || len(columns) < len(created.Columns))
 }
 
 // AdviseOwnIdentity adds advisory problems for each member whose replica identity is sufficient, but is lost with an index of the application's.
@@ -116,7 +141,7 @@ func (t *Table) AdviseOwnIdentity(problems *Problems, setup *Setup) {
 		}
 		description := fmt.Sprintf("the replica identity of %s is the index %s, so PostgreSQL would reject updates after a migration that drops or replaces that", member.GetQualifiedName(), identity.Name)
 		index := t.findIdentityIndex(&member, setup.IdentityColumns)
-		if index == nil || len(setup.OtherPublications) > 0 {
+		if index == nil || member.addsConflicts(index) || len(setup.OtherPublications) > 0 {
 			problems.AddNote("%s: let that migration set the identity again", description)
 			continue
 		}
@@ -152,7 +177,7 @@ func (t *Table) findIdentityIndex(member *Member, required []string) *Index {
 	if base == nil {
 		return nil
 	}
-	// The columns of a unique index make the new one unique, so it rejects no row as a duplicate. Those of the primary key outlast the other constraints.
+	// The columns of a unique index make the new one unique, so no committed row is a duplicate in it. Those of the primary key outlast the other constraints.
 	return &Index{Columns: mergeNames(required, base.Columns)}
 }
 
@@ -179,14 +204,16 @@ func addIndexIdentity(problems *Problems, member *Member, setup *Setup, index *I
 	if !index.IsPrimary {
 		identity, cost = "USING INDEX "+indexName, indexIdentityCost
 	}
+	if member.addsConflicts(index) {
+		cost += conflictCost
+	}
 	problems.Add(Problem{
 		Description: description, Cost: cost + setup.describeSubscriberCost(),
-		Statement: "ALTER TABLE " + name + " REPLICA IDENTITY " + identity, IsManual: len(setup.OtherPublications) > 0,
+		Statement: "ALTER TABLE " + name + " REPLICA IDENTITY " + identity, IsManual: len(setup.OtherPublications) > 0 || member.addsConflicts(index),
 	})
 }
 
-func (f *Family) addFullIdentity(problems *Problems, member *Member, setup *Setup, description string) {
-	description += ", which no unique index of NOT NULL columns can have"
+func (f *Family) addFullIdentity(problems *Problems, member *Member, setup *Setup, description string, isManual bool) {
 	if f.Table.hasVirtualColumn() {
 		problems.Require(false, "", "%s, and under REPLICA IDENTITY FULL its virtual generated column would make PostgreSQL reject updates: make those columns NOT NULL", description)
 		return
@@ -206,7 +233,7 @@ func (f *Family) addFullIdentity(problems *Problems, member *Member, setup *Setu
 	}
 	problems.Add(Problem{
 		Description: description, Cost: cost + setup.describeSubscriberCost(),
-		Statement: "ALTER TABLE " + member.GetQualifiedName() + " REPLICA IDENTITY FULL", IsManual: true,
+		Statement: "ALTER TABLE " + member.GetQualifiedName() + " REPLICA IDENTITY FULL", IsManual: isManual,
 	})
 }
 
