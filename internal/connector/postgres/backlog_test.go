@@ -52,6 +52,12 @@ func (f *testFleet) rewritePages(letter, lastStatement string) string {
 	return strings.Repeat(letter, pageBytes)
 }
 
+// waitUntilStreamIsCurrent precedes a write, which is unknown if the earlier transactions take cdc.EvidenceTimeout to decode. The backlog stays.
+func (f *testFleet) waitUntilStreamIsCurrent() {
+	f.Helper()
+	f.expectCached("price:{1}")
+}
+
 func (f *testFleet) completeBacklog() {
 	f.setBacklogWindow(cdc.DefaultLimits.BacklogWindowBytes)
 	f.waitUntil("no family lags", func() bool {
@@ -127,6 +133,7 @@ func TestLaterChangesOvertakeTheBacklog(t *testing.T) {
 			first := f.rewritePages("x", "INSERT INTO pages VALUES (0, 'inserted'); DELETE FROM pages WHERE id = 5")
 			f.execute(fmt.Sprintf("UPDATE pages SET body = repeat('y', %d) WHERE id > 1", pageBytes))
 			f.execute("UPDATE pages SET body = 'repeated' WHERE id = 2; DELETE FROM pages WHERE id = 3")
+			f.waitUntilStreamIsCurrent()
 			f.write("body:4", "written", frontend.StatusOK)
 			f.write("body:5", absent, frontend.StatusOK)
 			if isRestarted {
@@ -148,6 +155,7 @@ func TestSkippedDeleteOfARowInTheBacklogIsNoTombstone(t *testing.T) {
 	f.rewritePages("x", "INSERT INTO pages VALUES (2, 'inserted')")
 	f.execute(`CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
 		CREATE TRIGGER skip BEFORE UPDATE ON pages FOR EACH ROW EXECUTE FUNCTION skip_row()`)
+	f.waitUntilStreamIsCurrent()
 	f.write("body:2", absent, frontend.StatusUnknown)
 	f.completeBacklog()
 	f.expectValue("body:2", "inserted")

@@ -35,3 +35,9 @@ More load does not always find more. `TestSimultaneousCallers` passed 18 of 18 r
 
 **Not changed:** eight tests reached timeouts of 10 to 60 s only when they ran for about 1% of the time. `TestSlowReaderOfALargeBatchIsNotClosed` failed once at about 10%,
 where its client really was too slow for the server. The product's timeouts of 1 and 2 s still apply to the reauthentications in the last test of the table.
+
+## A write behind large transactions
+
+`TestLaterChangesOvertakeTheBacklog` failed once on three contended cores. Its write followed 40 MB of changes, which took over 2 s to decode, so it was rightly unknown.
+It now waits until a strict read of another family has passed those transactions, which stay in the paused backlog. `TestSkippedDeleteOfARowInTheBacklogIsNoTombstone` does the same,
+because it expects an unknown write, and a slow stream would have hidden its mutant. The four mutants of both tests are still caught.
