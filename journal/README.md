@@ -414,6 +414,7 @@
 | [blocked-standard-error.md](defects/operations/blocked-standard-error.md) | A full or closed standard error hung or killed a process |
 | [contradicting-documents.md](defects/operations/contradicting-documents.md) | The documents contradicted each other |
 | [drain-beside-a-dead-node.md](defects/operations/drain-beside-a-dead-node.md) | drain stalled beside a dead node, and succeeded for a crashed one |
+| [pod-was-ready-before-its-peers-redialed.md](defects/operations/pod-was-ready-before-its-peers-redialed.md) | A rolling upgrade stopped one admission server before the nodes had reached the other |
 | [release-name-beside-a-holder.md](defects/operations/release-name-beside-a-holder.md) | release-name succeeded beside a running holder |
 | [status-hid-node-at-reused-address.md](defects/operations/status-hid-node-at-reused-address.md) | Operator commands took any process at a node's address for it |
 | [status-omitted-refusals-and-moved-hosts.md](defects/operations/status-omitted-refusals-and-moved-hosts.md) | The status omitted refusals, and its page kept a replaced host |

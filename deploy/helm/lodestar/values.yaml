@@ -21,7 +21,7 @@ regions:
 region: ""
 clusterDomain: cluster.local
 # The longest time for which any region's DNS returns a pod's former address. A new pod
-# is unready for this long, so that its peers reach it before the next pod stops.
+# is unready for this long and 5 s more, so that its peers reach it before the next pod stops.
 dnsCacheSeconds: 30
 
 # The content of lodestar.toml, without the regions and hosts. A change restarts the pods.

@@ -23,11 +23,13 @@
 {{- $args = append $args (printf "--scale-down-timeout=%ds" (int $values.scaleDownTimeoutSeconds)) }}
 {{- $_ := set $spec "terminationGracePeriodSeconds" (add $values.scaleDownTimeoutSeconds 30) }}
 {{- end }}
+{{- /* A peer that has just got the former address dials it for up to 3 s, and then waits up to 250 ms. */}}
+{{- $redialSeconds := 5 }}
 {{- $health := dict "path" "/healthz" "port" "http" "scheme" $scheme }}
 {{- $container := dict "args" $args "ports" $ports
   "startupProbe" (dict "httpGet" $health "periodSeconds" 1 "failureThreshold" 900)
   "livenessProbe" (dict "httpGet" $health "periodSeconds" 10 "timeoutSeconds" 5 "failureThreshold" 6)
-  "readinessProbe" (dict "httpGet" (merge (dict "path" "/readyz") $health) "periodSeconds" 1 "failureThreshold" 2 "initialDelaySeconds" (int $.Values.dnsCacheSeconds)) }}
+  "readinessProbe" (dict "httpGet" (merge (dict "path" "/readyz") $health) "periodSeconds" 1 "failureThreshold" 2 "initialDelaySeconds" (add $.Values.dnsCacheSeconds $redialSeconds)) }}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
