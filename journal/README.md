@@ -59,6 +59,7 @@
 | [slot-owner.md](decisions/slot-owner.md) | Keeping a second fleet from a replication slot |
 | [postgres-standby-acknowledgement.md](decisions/postgres-standby-acknowledgement.md) | Replacing the probes of other hosts by the acknowledgement of promotable standbys |
 | [postgres-standby-identity.md](decisions/postgres-standby-identity.md) | Asking each promotable standby itself, instead of telling WAL senders apart by name |
+| [postgres-unlisted-standbys.md](decisions/postgres-unlisted-standbys.md) | Counting the primary's senders instead of attributing them to hosts |
 | [versions-after-a-lost-origin.md](decisions/versions-after-a-lost-origin.md) | Versions that rise whatever the clock says |
 | [admission.md](decisions/admission.md) | Permits, pacing and what to refuse |
 | [budget-exchange.md](decisions/budget-exchange.md) | Keeping a lowered budget through a restore |
@@ -262,6 +263,11 @@
 | [postgres-migrations-rejected-updates.md](defects/postgres/postgres-migrations-rejected-updates.md) | Ordinary migrations made the application's updates fail |
 | [postgres-overtaken-description.md](defects/postgres/postgres-overtaken-description.md) | A renamed row stayed fresh while another commit waited for a standby |
 | [postgres-partial-index-estimates.md](defects/postgres/postgres-partial-index-estimates.md) | The planner read rows to cost a partial index |
+| [postgres-unnoticed-promotions.md](defects/postgres/postgres-unnoticed-promotions.md) | A promotion went unnoticed because the origin inferred which servers were promotable |
+| [postgres-withdrawal-in-another-database.md](defects/postgres/postgres-withdrawal-in-another-database.md) | A withdrawal reached another database's standby |
+| [postgres-early-join.md](defects/postgres/postgres-early-join.md) | A standby was shown as promotable before it had the acknowledged writes |
+| [postgres-value-of-a-former-primary.md](defects/postgres/postgres-value-of-a-former-primary.md) | A value that only a former primary had was served as fresh |
+| [postgres-failover-during-slot-creation.md](defects/postgres/postgres-failover-during-slot-creation.md) | The origin missed a failover while it created its slot |
 | [postgres-promotion-to-an-earlier-timeline.md](defects/postgres/postgres-promotion-to-an-earlier-timeline.md) | A standby that was promoted to an earlier timeline counted as a former primary |
 | [postgres-report-during-a-promotion.md](defects/postgres/postgres-report-during-a-promotion.md) | A standby's report during its promotion showed a former primary |
 | [postgres-setup-deadlock.md](defects/postgres/postgres-setup-deadlock.md) | The set-up deadlocked with the application |

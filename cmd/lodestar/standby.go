@@ -24,7 +24,7 @@ type standbyCommand struct {
 
 type standbyFlags struct {
 	fleetFlags `embed:""`
-	Shard      *int `placeholder:"INDEX" help:"Ask only this shard's origin. The default is all."`
+	Shard      *int `placeholder:"INDEX" help:"Ask only this shard's origin. The default is all that have the standby."`
 }
 
 type standbyListCommand struct {

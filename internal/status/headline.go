@@ -153,6 +153,9 @@ func (h *Headline) addOriginCauses(subject string, origin *Origin) {
 	if hosts := origin.StandbysWithoutSlot; len(hosts) > 0 {
 		h.addCause(HealthGood, "Warning: promoting %s would discard the caches, because it has no synchronized replication slot of %s.", strings.Join(hosts, " or "), subject)
 	}
+	for _, warning := range slices.Compact(slices.Sorted(slices.Values(origin.StandbyWarnings))) {
+		h.addCause(HealthGood, "Warning: %s.", warning)
+	}
 	if origin.IsBudgetNearlyExhausted() {
 		h.addCause(HealthImpaired, "Misses use %d%% of %s's budget.", 100*origin.ReadsLastSecond/int64(max(origin.Budget, 1)), subject)
 	}

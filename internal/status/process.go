@@ -207,6 +207,8 @@ type Origin struct {
 	KeyCount uint64 `json:"key_count,omitempty"`
 	// StandbysWithoutSlot lists the database's promotable standbys whose promotion would discard the caches.
 	StandbysWithoutSlot []string `json:"standbys_without_slot,omitempty"`
+	// StandbyWarnings describes the database's standbys that are unlisted, or withdrawn although they stream.
+	StandbyWarnings []string `json:"standby_warnings,omitempty"`
 	// Export is nil unless one is in progress.
 	Export *Export `json:"export,omitempty"`
 }

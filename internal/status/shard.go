@@ -116,6 +116,7 @@ func (origins Origins) Sum() (sum *Origin) {
 		}
 		sum = cmp.Or(sum, new(Origin))
 		sum.StandbysWithoutSlot = append(sum.StandbysWithoutSlot, origin.StandbysWithoutSlot...)
+		sum.StandbyWarnings = append(sum.StandbyWarnings, origin.StandbyWarnings...)
 		sum.Budget += origin.Budget
 		sum.TargetBudget += origin.TargetBudget
 		sum.ConfiguredBudget += origin.ConfiguredBudget

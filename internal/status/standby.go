@@ -1,5 +1,10 @@
 package status
 
+import (
+	"net"
+	"strings"
+)
+
 // The paths of a PostgreSQL origin's promotable standbys. Each replies with a list of Standby.
 const (
 	StandbysPath        = "/v1/standbys"
@@ -15,9 +20,10 @@ type StandbyRequest struct {
 // StandbyState says whether markers wait for a Standby.
 type StandbyState string
 
-// Markers wait for a standby in the first three states.
+// Markers wait for a standby in the first four states.
 const (
 	StandbyPromotable   StandbyState = "promotable"
+	StandbyJoining      StandbyState = "catching up"
 	StandbyUnidentified StandbyState = "unidentified"
 	StandbyUnlisted     StandbyState = "not in url"
 	StandbyWithdrawn    StandbyState = "withdrawn"
@@ -31,4 +37,10 @@ type Standby struct {
 	State StandbyState `json:"state"`
 	// Problem is empty unless markers wait for it in vain.
 	Problem string `json:"problem,omitempty"`
+}
+
+// MatchesStandby reports whether target is the Name of a Standby, or that of a host without its port.
+func MatchesStandby(target, name string) bool {
+	host, _, _ := net.SplitHostPort(name) // A Unix socket has no shorter form.
+	return name == target || host != "" && strings.EqualFold(host, target)
 }

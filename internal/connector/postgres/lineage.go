@@ -138,7 +138,7 @@ func (l *lineage) recordTimelines(results ...probeResult) {
 	}
 }
 
-// recordFollowed is called at the first marker of server, before anything from it is served.
+// recordFollowed is called once a stream of server has passed the cursor, before anything from it is served.
 func (l *lineage) recordFollowed(server *probeResult) {
 	if l.followed != (serverIdentity{}) && l.followed.SystemID != server.SystemID {
 		l.setFloor(l.followed.SystemID, replacedSystemTimeline)
@@ -262,6 +262,9 @@ func (l *lineage) selectPrimary(results []probeResult, publication string) (prob
 	first := results[slices.IndexFunc(results, func(result probeResult) bool { return result.IsWritable })]
 	if !l.followed.hasSameTimeline(primary.serverIdentity) && first.serverIdentity != primary.serverIdentity {
 		return probeResult{}, buildSeveralPrimariesError(&first, &primary)
+	}
+	for _, result := range results {
+		l.standbys.recordWritable(primary.serverIdentity, &result)
 	}
 	return primary, nil
 }

@@ -3,6 +3,7 @@ package postgres
 import (
 	"time"
 
+	"github.com/jackc/pglogrepl"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -29,6 +30,40 @@ func (s *session) BeginConfirmation() cdc.Confirmation {
 		}
 		return dialed.err
 	}
+}
+
+// AwaitReplicated implements cdc.Stream. No commit gets a record, and so reaches a reader, before every promotable standby has it.
+// That delays no request by more than a standby's round trip, since each waits for a later marker there.
+func (s *stream) AwaitReplicated(anchor cdc.Sequence) error {
+	monitor, history := s.session.standbys, s.session.core.History
+	if monitor == nil || anchor <= history.GetCursor().Anchor.Sequence {
+		return nil
+	}
+	// The stream has passed the cursor, so its server continues the history, and the standbys of that one count.
+	isFirstCommit := !s.session.hasContinuity
+	if isFirstCommit {
+		if err := s.RecordContinuity(); err != nil {
+			return err
+		}
+		monitor.wakePollers()
+	}
+	lsn := pglogrepl.LSN(anchor) + 1 // The anchor is where its commit record starts.
+	for keepaliveAt := time.Now(); !monitor.serveUnconstrained(lsn) && monitor.awaitLSN(s.session.ctx, lsn, time.Now().Add(cdc.IdleMarkerInterval)) != nil; {
+		if s.session.ctx.Err() != nil {
+			return cdc.ErrDisconnected
+		}
+		if err := monitor.checkStandbys(); err != nil && isFirstCommit {
+			s.session.core.ReportUnavailable(err) // The status would otherwise keep the end of the previous session.
+		}
+		if time.Since(keepaliveAt) >= cdc.KeepaliveInterval {
+			keepaliveAt = time.Now()
+			s.SendKeepalive()
+		}
+		if err := history.CommitRequests(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // openSenderReader sets s.senders, unless the platform fences former primaries.

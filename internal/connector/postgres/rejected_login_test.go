@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/lodestar/internal/connector/postgres/postgrestest"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/origin"
 )
@@ -44,26 +45,48 @@ func TestRejectedLoginHidesNoPromotion(t *testing.T) {
 	}
 }
 
-func TestMoveOfASecondAddressStopsProgress(t *testing.T) {
-	t.Parallel()
-	for name, password := range map[string]string{"accepted login": "first", "rejected login": "second"} {
-		t.Run(name, func(t *testing.T) {
-			f, _ := startFleetWithPassword(t)
-			successor, firstURL := f.startStandby(), f.config.URL
-			f.stopOrigin()
-			second := f.startProxy()
-			secondURL, err := url.Parse(f.config.URL)
-			f.requireNoError(err)
-			f.config.URL = strings.Replace(firstURL, "/postgres?", ","+secondURL.Host+"/postgres?", 1)
-			f.startOrigin()
-			f.expectValue("price:{1}", "1.00")
-			f.requireNoError(os.WriteFile(f.config.PasswordFile, []byte(password), 0o600))
-			f.expectValue("price:{1}", "1.00")
-			f.promoteStandby(successor)
-			second.target.Store(successor)
-			f.expectNoProgress()
-		})
+// listSecondAddressWithPassword returns once the origin has identified the returned proxy as another address of the primary.
+func (f *testFleet) listSecondAddressWithPassword(standbys ...*postgrestest.Server) *testProxy {
+	f.stopOrigin()
+	firstURL := f.config.URL
+	second := f.startProxy()
+	secondURL, err := url.Parse(f.config.URL)
+	f.requireNoError(err)
+	f.config.URL = strings.Replace(firstURL, "/postgres?", ","+secondURL.Host+"/postgres?", 1)
+	f.appendHostAddresses(standbys...)
+	f.startOrigin()
+	f.expectValue("price:{1}", "1.00")
+	f.waitUntil("the second address has replied", func() bool {
+		monitor := f.connector.getStandbyMonitor()
+		return monitor != nil && len(monitor.listPrimaryAddresses()) == 1
+	})
+	return second
+}
+
+// No standby exists whose acknowledgement could be missing, and the origin can never follow the copy, so only the new connection shows the move.
+func TestMoveOfASecondAddressFailsTheNextDial(t *testing.T) {
+	f, _ := startFleetWithPassword(t)
+	copied := f.startBaseBackup()
+	second := f.listSecondAddressWithPassword()
+	s := f.connector.session.Load()
+	second.target.Store(copied)
+	dialed := s.requestDial()
+	if <-dialed.done; dialed.err == nil {
+		t.Fatal("the dial succeeded, expected an error after the second address has moved")
 	}
+	f.waitForStatus(errSeveralPrimaries.Error())
+}
+
+// The origin can log in nowhere, so only the standby's open connection shows the promotion.
+func TestMoveOfASecondAddressStopsProgressWhileLoginsAreRejected(t *testing.T) {
+	f, _ := startFleetWithPassword(t)
+	successor := f.startStandby()
+	second := f.listSecondAddressWithPassword(successor)
+	f.requireNoError(os.WriteFile(f.config.PasswordFile, []byte("second"), 0o600))
+	f.expectValue("price:{1}", "1.00")
+	f.promoteStandby(successor)
+	second.target.Store(successor)
+	f.expectNoProgress()
 }
 
 func TestClosedIdleConnectionIsReplacedBeforeLoginsAreRejected(t *testing.T) {

@@ -252,7 +252,6 @@ func TestSuccessorKnowsTheStandbysAndFollowsAFailover(t *testing.T) {
 
 	f.requireNoError(standby.Resume())
 	f.waitUntilPromotable(formatHostTarget(standby))
-	f.waitUntil("the successor knows the slot's copy", func() bool { return len(f.connector.session.Load().slotCopies.listHosts(true)) > 0 })
 	// One slot on the new primary serves every replica.
 	f.execute("SELECT pg_drop_replication_slot('lodestar')")
 	f.waitUntil("the standby has one slot", func() bool {

@@ -85,6 +85,7 @@ func (s *ServerProbe) LoadAnchor(fs vfs.FS, directory string, shard keyspace.Sha
 		stored, err := openLineageStore(store)
 		if err == nil {
 			s.standbys = stored.current.standbys
+			s.standbys.dropExemptions()
 		}
 		return err
 	})

@@ -45,9 +45,8 @@ type session struct {
 	senders    *senderReader
 	slotCopies slotCopies
 	horizon    commitHorizon
-	// These belong to the applier. overdueLSN, unless 0, is a position that a standby has lacked for maxStandbyHold.
+	// hasContinuity belongs to the applier.
 	hasContinuity bool
-	overdueLSN    pglogrepl.LSN
 	// lastRejection is nil unless the last login of a dial was rejected.
 	lastRejection atomic.Pointer[loginRejection]
 	cancelProbe   cancelProbe

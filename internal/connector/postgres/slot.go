@@ -72,7 +72,7 @@ func (s *session) prepareSlot() error {
 	if facts.ConfirmedLSN == nil {
 		s.logger.Info("creating the replication slot, which waits for PostgreSQL's open transactions", "slot", slot)
 		s.core.ReportUnavailable(errRecovering)
-		if _, err := control.ExecParams(s.ctx, "SELECT pg_create_logical_replication_slot($1, 'pgoutput') WHERE "+resetRoleCondition, encodeArguments(slot), nil, nil, nil).Close(); err != nil {
+		if err := s.createSlot(slot); err != nil {
 			return fmt.Errorf("create the replication slot: %w", err)
 		}
 	}
@@ -94,18 +94,25 @@ func (l *lineage) restoreCursor(saved cdc.Cursor, server *probeResult, facts *sl
 	}
 }
 
-// RecordContinuity implements cdc.Stream. It commits a record at each change of the timeline, so that the log exposes a copy of the directory from before it.
+// RecordContinuity implements cdc.Stream.
 func (s *stream) RecordContinuity() error {
-	if s.session.hasContinuity = true; s.session.prepared != nil {
-		return nil // The lineage has its server.
+	isRecorded := s.session.hasContinuity || s.session.prepared != nil // The lineage has the server of a prepared session.
+	if s.session.hasContinuity = true; isRecorded {
+		return nil
 	}
-	stored, server := s.session.lineage, &s.session.server
+	return s.session.recordFollowed()
+}
+
+// recordFollowed is called once the session's server is known to continue the history.
+// It commits a record at each change of the timeline, so that the log exposes a copy of the directory from before it.
+func (s *session) recordFollowed() error {
+	stored, server := s.lineage, &s.server
 	var previous serverIdentity
 	if err := stored.applyChange(func(l *lineage) { previous = l.followed }); err != nil {
 		return err
 	}
 	if previous != (serverIdentity{}) && !previous.hasSameTimeline(server.serverIdentity) {
-		if err := s.session.core.History.CommitNoOp(); err != nil {
+		if err := s.core.History.CommitNoOp(); err != nil {
 			return err
 		}
 	}

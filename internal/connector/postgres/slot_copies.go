@@ -7,20 +7,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jackc/pglogrepl"
-
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/origin/cdc"
 )
 
 // A promoted standby continues the cursor if it has a copy of any replica's slot, and the WAL through the cursor's anchor.
-// PostgreSQL 17 or Patroni maintains the first. The origin ensures the second, by saving no commit that such a standby lacks.
+// PostgreSQL 17 or Patroni maintains the first. The origin ensures the second, by saving no commit that a promotable standby lacks.
 
-const (
-	slotCopyPollInterval = 2 * time.Second
-	// maxStandbyHold bounds the wait for a missing standby, during which the slot keeps WAL. It is twice Patroni's default ttl.
-	maxStandbyHold = time.Minute
-)
+const slotCopyPollInterval = 2 * time.Second
 
 // formatSlotCopyQuery returns a query that is NULL on a primary. A replication connection takes no parameters, and a slot's name needs no escaping.
 func formatSlotCopyQuery(slot string) string {
@@ -45,10 +38,10 @@ func (c *slotCopies) recordResult(host, result string) {
 	}
 }
 
-func (c *slotCopies) listHosts(hasCopy bool) []string {
+func (c *slotCopies) listHostsWithoutCopy() []string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.byHost)), func(host string) bool { return c.byHost[host] != hasCopy })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.byHost)), func(host string) bool { return c.byHost[host] })
 }
 
 // monitorSlotCopies starts a goroutine for each other host of url, unless the monitor of the standbys reads them.
@@ -74,40 +67,7 @@ func (s *session) pollSlotCopy(host endpoint) {
 // ListStandbysWithoutSlot implements cdc.Connector.
 func (c *connector) ListStandbysWithoutSlot() []string {
 	if s := c.session.Load(); s != nil {
-		return s.slotCopies.listHosts(false)
-	}
-	return nil
-}
-
-// AwaitReplicated implements cdc.Stream. It delays no request by more than a standby's round trip, since each waits for a later marker there.
-func (s *stream) AwaitReplicated(anchor cdc.Sequence) error {
-	return s.session.awaitStandbys(pglogrepl.LSN(anchor) + 1) // The anchor is where its commit record starts.
-}
-
-func (s *session) awaitStandbys(lsn pglogrepl.LSN) error {
-	// Until the first marker is saved, no standby is known to have the session's history.
-	if s.standbys == nil || !s.hasContinuity || len(s.slotCopies.listHosts(true)) == 0 {
-		return nil
-	}
-	hasFlushed := func(lsn pglogrepl.LSN, timeout time.Duration) bool {
-		return s.standbys.awaitLSN(s.ctx, lsn, time.Now().Add(timeout)) == nil
-	}
-	if s.overdueLSN != 0 && !hasFlushed(s.overdueLSN, 0) {
-		return nil
-	}
-	s.overdueLSN = 0
-	for deadline := time.Now().Add(maxStandbyHold); !hasFlushed(lsn, cdc.IdleMarkerInterval); {
-		if s.ctx.Err() != nil {
-			return cdc.ErrDisconnected
-		}
-		if time.Now().After(deadline) {
-			s.logger.Warn("decoding continues without a promotable standby; its promotion before it catches up would discard the caches", "waited", maxStandbyHold)
-			s.overdueLSN = lsn
-			return nil
-		}
-		if err := s.core.History.CommitRequests(); err != nil {
-			return err
-		}
+		return s.slotCopies.listHostsWithoutCopy()
 	}
 	return nil
 }

@@ -1,15 +1,12 @@
 package postgres
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/lodestar/internal/connector/postgres/postgrestest"
-	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/status"
-	"example.com/lodestar/internal/verify/knownissue"
 )
 
 func (f *testFleet) waitForStandbysWithoutSlot(expected ...string) {
@@ -61,26 +58,15 @@ func TestCrashOfThePrimaryKeepsTheCacheWithASynchronizedSlot(t *testing.T) {
 	f.expectGapCount(0)
 }
 
-func TestRestartedOriginAppliesNoCommitThatAStandbyWithASlotLacks(t *testing.T) {
-	f, _ := startFleetWithDetachedStandby(t)
-	getStoredVersion := func() keyspace.Version {
-		view, err := f.backend.OpenView()
-		f.requireNoError(err)
-		defer view.Close()
-		row, err := view.ReadRow([]byte("price:{2}"))
-		f.requireNoError(err)
-		return row.Version
-	}
-	previousVersion := getStoredVersion()
+func TestRestartOfTheOriginBeforeAPromotionKeepsTheCache(t *testing.T) {
+	f, standby := startFleetWithDetachedStandby(t)
 	f.stopOrigin()
 	f.execute("UPDATE products SET price = 99 WHERE id = 2")
 	f.startOrigin()
-	f.waitUntilDecoded(1)
-	var symptom error
-	for deadline := time.Now().Add(maxStandbyHold / 2); symptom == nil && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		if version := getStoredVersion(); version != previousVersion {
-			symptom = fmt.Errorf("the stored version is %d, expected %d until the standby has the commit", version, previousVersion)
-		}
-	}
-	knownissue.ExpectFailure(t, symptom)
+	f.waitForStatus(errMissingStandby.Error())
+	f.requireNoError(f.server.Stop("immediate"))
+	f.promoteStandby(standby)
+	f.expectValue("price:{1}", "7.00")
+	f.expectCached("price:{2}")
+	f.expectGapCount(0)
 }

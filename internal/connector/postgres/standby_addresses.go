@@ -36,7 +36,7 @@ func (m *standbyMonitor) recordFailedDial(host endpoint) {
 }
 
 // dialOtherAddresses starts a new connection to each other address of the primary in dials.
-// One fails if it reaches another server that takes writes, or times out. The origin does not depend on an address that is down.
+// One fails if it reaches another server that takes writes, times out or is canceled. The origin does not depend on an address that is down.
 func (s *session) dialOtherAddresses(dials *errgroup.Group) {
 	for _, host := range s.standbys.listPrimaryAddresses() {
 		dials.Go(func() error {
@@ -52,7 +52,7 @@ func (s *session) dialOtherAddresses(dials *errgroup.Group) {
 			if err != nil && !isMoved {
 				s.standbys.recordFailedDial(host)
 			}
-			if isMoved || errors.Is(err, context.DeadlineExceeded) {
+			if isMoved || errors.Is(err, context.DeadlineExceeded) || err != nil && ctx.Err() != nil {
 				return fmt.Errorf("check by a new connection that %v still leads to the primary: %w", host, err)
 			}
 			return nil

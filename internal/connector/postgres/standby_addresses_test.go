@@ -1,9 +1,12 @@
 package postgres
 
 import (
-	"slices"
+	"context"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
+	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/status"
 )
 
@@ -17,21 +20,6 @@ func (f *testFleet) listSecondAddress() *testProxy {
 		return monitor != nil && len(monitor.listPrimaryAddresses()) == 1 && len(standbys) == 2 && standbys[1].State == status.StandbyPrimary
 	})
 	return proxy
-}
-
-// The silent address could have moved to the standby, so the origin cannot call that unlisted at once.
-func TestSilentSecondAddressHidesNoBriefStandby(t *testing.T) {
-	f := startFleet(t, productsSchema, priceTable)
-	f.listSecondAddress().disconnectTarget()
-	f.expectValue("price:{1}", "1.00")
-	unlisted := f.startUnawaitedStandby()
-	f.waitUntilListed(1)
-	f.promoteStandby(unlisted)
-	f.expectNoProgress()
-	f.restartOriginAt(f.server)
-	f.waitForStatus(defaultStandbyName + unlistedSeparator)
-	f.withdrawUnlisted(defaultStandbyName)
-	f.expectValue("price:{1}", "1.00")
 }
 
 func TestMoveOfASecondAddressToACopyStopsTheNextMarker(t *testing.T) {
@@ -69,46 +57,20 @@ func TestMoveOfAStandbysAddressToACopyEndsTheSession(t *testing.T) {
 	f.expectNoProgress()
 }
 
-func TestNewSenderMustFlushAndOutlastsItsEndUnlessAHostLostAConnection(t *testing.T) {
-	const address = "db-2:5432"
-	primary := serverIdentity{7, 1, 9}
-	buildStandbyReport := func(receiverID int64, name string) *hostReport {
-		return &hostReport{probeResult: probeResult{serverIdentity: serverIdentity{7, 1, 11}}, IsStandby: true, ReceiverID: receiverID, SenderName: name}
+// A concurrent dial that has seen the address move ends the session, and so cancels this one.
+func TestCanceledDialOfASecondAddressDoesNotCountAsDown(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	c := &config.Postgres{URL: formatMultiHostURL(t.TempDir(), t.TempDir())}
+	policy, err := newStandbyPolicy(c)
+	if err != nil {
+		t.Fatal(err)
 	}
-	silent, successor := &hostReport{probeResult: probeResult{err: errNoReply}}, serverIdentity{7, 2, 11}
-	for name, test := range map[string]struct {
-		laterReport   *hostReport
-		laterPrimary  serverIdentity
-		isWithdrawn   bool
-		expectedCount int
-	}{
-		"no reply":                 {silent, primary, false, 1},
-		"withdrawal":               {silent, primary, true, 0},
-		"same receiver":            {buildStandbyReport(41, "shared"), primary, false, 1},
-		"receiver of another name": {buildStandbyReport(42, "other"), primary, false, 1},
-		"next receiver":            {buildStandbyReport(42, "shared"), primary, false, 0},
-		"no receiver":              {buildStandbyReport(0, ""), primary, false, 0},
-		"the primary":              {&hostReport{probeResult: probeResult{serverIdentity: primary}}, primary, false, 1},
-		"its successor":            {&hostReport{probeResult: probeResult{serverIdentity: successor}}, successor, false, 0},
-	} {
-		var set standbySet
-		policy := &standbyPolicy{hosts: []endpoint{{host: "db-2", port: 5432}}}
-		recordSenders := func(primary serverIdentity, report *hostReport, senders ...walSender) []standbyProgress {
-			view := &standbyView{primary: primary, policy: policy, listing: &senderListing{Senders: senders}, reports: map[string]*hostReport{address: report}}
-			set.recordSenders(view)
-			return set.listSenderProgress(view)
-		}
-		if progress := recordSenders(primary, buildStandbyReport(41, "shared"), walSender{ID: 50, Name: "shared", FlushedLSN: 200}); len(progress) != 1 || progress[0].acknowledgedLSN != 200 || len(set.unlisted) > 0 {
-			t.Fatalf("the requirements are %+v with the unlisted standbys %v, expected only the new sender's position 200", progress, set.unlisted)
-		}
-		if recordSenders(primary, silent); !slices.Equal(set.listAwaited(), []string{"shared@50"}) {
-			t.Fatalf("the stored standbys are %q after the sender's end, expected shared@50", set.listAwaited())
-		}
-		if err := set.setWithdrawn(address, test.isWithdrawn, policy); err != nil {
-			t.Fatal(err)
-		}
-		if progress := recordSenders(test.laterPrimary, test.laterReport); len(progress) != test.expectedCount {
-			t.Errorf("%s: the requirements are %+v, expected %d", name, progress, test.expectedCount)
-		}
+	primary := probeResult{serverIdentity: serverIdentity{7, 1, 9}, endpoint: policy.hosts[0]}
+	s := &session{connector: &connector{config: c}, ctx: ctx, standbys: newStandbyMonitor(c, primary, nil, func() *standbyPolicy { return policy }, nil)}
+	s.standbys.reports[policy.hosts[1].formatHost()].probeResult = probeResult{serverIdentity: primary.serverIdentity, endpoint: policy.hosts[1]}
+	var dials errgroup.Group
+	if s.dialOtherAddresses(&dials); dials.Wait() == nil {
+		t.Error("the dial succeeded, expected an error after the end of the session")
 	}
 }

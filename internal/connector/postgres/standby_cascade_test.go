@@ -64,40 +64,13 @@ func TestWithdrawnSilentHostBehindASameNameStandbyEqualsOneThatStreamsFromThePri
 	}
 }
 
-// In each case, the unlisted standby's sender outlasts the host's connection to it, so it is no host's.
-func TestUnlistedStandbyIsAwaitedOnceItsHostHasAnotherUpstream(t *testing.T) {
-	t.Parallel()
-	for name, moveHost := range map[string]func(f *testFleet, host, second *postgrestest.Server){
-		"under another name": func(f *testFleet, host, _ *postgrestest.Server) { f.attachStandby(host, f.server, "renamed") },
-		"behind another host": func(f *testFleet, host, second *postgrestest.Server) {
-			f.attachStandby(host, second, defaultStandbyName)
-		},
-		"with another host behind it": func(f *testFleet, host, second *postgrestest.Server) {
-			f.attachStandby(second, host, defaultStandbyName)
-			f.waitUntilListed(1)
-			f.attachStandby(host, f.server, defaultStandbyName)
-		},
-		"while another host is stopped": func(f *testFleet, host, second *postgrestest.Server) {
-			f.withdrawStandby(formatHostTarget(second))
-			f.requireNoError(second.Stop("fast"))
-			f.waitUntilListed(1)
-			f.attachStandby(host, f.server, defaultStandbyName)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := startFleet(t, productsSchema, priceTable)
-			unlisted, second := f.startStandby(), f.startStandby()
-			host := (&testFleet{T: t, server: unlisted}).startStandby()
-			f.listServers(f.server, second, host)
-			moveHost(f, host, second)
-			f.waitUntil("the host has left the unlisted standby", func() bool {
-				return f.executeAt(host, "SELECT count(*) FROM pg_stat_wal_receiver WHERE flushed_lsn > '0/0' AND sender_host <> '"+getSocketDirectory(unlisted)+"'") == "1"
-			})
-			f.expectProgressFor(missingStandbyDelay)
-			f.promoteStandby(unlisted)
-			f.expectLastingRefusal()
-		})
-	}
+func TestUnlistedStandbyIsAwaitedOnceItsHostHasAnotherName(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	host, unlisted := f.startHostBehindSameNameStandby()
+	f.attachStandby(host, f.server, "renamed")
+	f.waitUntilUnlisted(defaultStandbyName, 1)
+	f.promoteStandby(unlisted)
+	f.expectLastingRefusal()
 }
 
 func TestMaintenanceOfHostsOfOneNameNeedsNoOtherWithdrawal(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/origin/cdc"
@@ -69,10 +69,7 @@ func (s *standbySet) setWithdrawn(target string, isWithdrawn bool, policy *stand
 		standby.isWithdrawn = isWithdrawn
 		return nil
 	}
-	matches := slices.DeleteFunc(s.listAddresses(policy), func(address string) bool {
-		name, _, _ := net.SplitHostPort(address) // A Unix socket has no shorter form.
-		return address != target && (name == "" || !strings.EqualFold(name, target))
-	})
+	matches := slices.DeleteFunc(s.listAddresses(policy), func(address string) bool { return !status.MatchesStandby(target, address) })
 	if len(matches) == 0 && isWithdrawn && strings.Contains(target, unlistedSeparator) {
 		return nil // A withdrawn one is forgotten once it has detached.
 	}
@@ -83,16 +80,20 @@ func (s *standbySet) setWithdrawn(target string, isWithdrawn bool, policy *stand
 		}
 		return fmt.Errorf("%w: %q, expected one of %q", errUnknownStandby, target, targets)
 	}
-	selected, role := *cmp.Or(s.findHost(matches[0]), &listedHost{address: matches[0]}), rolePromotable
-	if isWithdrawn {
-		role = roleWithdrawn
-		s.recordWithdrawnCandidate(selected.address)
-	}
+	selected := *cmp.Or(s.findHost(matches[0]), &listedHost{address: matches[0]})
 	s.setHost(selected)
 	for index := range s.hosts {
 		host := &s.hosts[index]
-		if isSameServer := host.address == selected.address || host.startUnixMicro != 0 && host.startUnixMicro == selected.startUnixMicro; isSameServer && host.role != rolePrimary {
-			host.role = role
+		switch isSameServer := host.address == selected.address || host.startUnixMicro != 0 && host.startUnixMicro == selected.startUnixMicro; {
+		case !isSameServer:
+		case isWithdrawn:
+			if host.withdrawnUnixMicro = time.Now().UnixMicro(); host.role != rolePrimary { // A former primary may have rejoined unseen.
+				host.role = roleWithdrawn
+			}
+		default:
+			if host.withdrawnUnixMicro = 0; host.role == roleWithdrawn {
+				host.role = roleJoining
+			}
 		}
 	}
 	return nil
@@ -107,7 +108,9 @@ func (s *standbySet) describeStandbys(policy *standbyPolicy, missing []standbyPr
 		}
 		standbys = append(standbys, standby)
 	}
-	states := map[hostRole]status.StandbyState{rolePromotable: status.StandbyPromotable, roleWithdrawn: status.StandbyWithdrawn, rolePrimary: status.StandbyPrimary}
+	states := map[hostRole]status.StandbyState{
+		roleJoining: status.StandbyJoining, rolePromotable: status.StandbyPromotable, roleWithdrawn: status.StandbyWithdrawn, rolePrimary: status.StandbyPrimary,
+	}
 	for _, address := range s.listAddresses(policy) {
 		if host := s.findHost(address); host != nil {
 			addStandby(address, states[host.role])

@@ -24,7 +24,7 @@ const prepareReportStatement = `
 PREPARE report AS SELECT to_json(report) FROM (
 	SELECT server.*, pg_has_role('pg_read_all_stats', 'USAGE') AS canSeeReceiver,
 		receiver.pid AS receiverID, received_tli AS receivedTimeline, flushed_lsn - '0/0' AS flushedLSN, ` + sendersSubquery + ` AS senders,
-		sender_host AS upstreamHost, sender_port AS upstreamPort,
+		(SELECT (extract(epoch FROM clock_timestamp() - backend_start) * 1000000)::int8 FROM pg_stat_get_activity(receiver.pid) WHERE pid = receiver.pid) AS receiverAgeMicro,
 		coalesce(CASE WHEN slot_name = current_setting('primary_slot_name') THEN nullif(slot_name, '') END,
 			substring(conninfo FROM ' application_name=(\S*)'), substring(conninfo FROM ' fallback_application_name=(\S*)')) AS senderName
 	FROM (` + identityQuery + `) server LEFT JOIN pg_stat_get_wal_receiver() receiver ON status = 'streaming') report`
@@ -67,22 +67,19 @@ func (p *standbyPolicy) listAddresses() (addresses []string) {
 type hostReport struct {
 	probeResult
 	IsStandby, CanSeeReceiver bool
-	// ReceiverID is the process ID of its WAL receiver. It, ReceivedTimeline and FlushedLSN are 0 unless the server streams.
-	ReceiverID       int64
-	ReceivedTimeline uint32
-	FlushedLSN       pglogrepl.LSN
+	// ReceiverID is the process ID of its WAL receiver. These four are 0 unless the server streams.
+	ReceiverID, ReceiverAgeMicro int64
+	ReceivedTimeline             uint32
+	FlushedLSN                   pglogrepl.LSN
 	// SenderName is the walSender.Name that the receiver asked for, up to the first space.
 	SenderName string
-	// UpstreamHost and UpstreamPort are the entry of primary_conninfo to which the receiver connected.
-	UpstreamHost string
-	UpstreamPort uint16
 	// Senders are those of the standbys that cascade from it.
 	Senders walSenders
 	// askedLSN is a position that the primary had before the query was sent.
 	askedLSN pglogrepl.LSN
-	// detachment is nil unless the server replied without a receiver.
-	detachment *detachment
-	// aliveUnixMicro is NowUnixMicro of the run's first report since the primary's senders changed, so that storing it takes few writes.
+	// receiverUnixMicro is the earliest time on the origin's clock at which the receiver can have started.
+	receiverUnixMicro int64
+	// aliveUnixMicro is NowUnixMicro of the session's first report of the run, so that storing it takes few writes.
 	aliveUnixMicro int64
 	// hasFailedDial is guarded by the monitor's mutex.
 	hasFailedDial bool

@@ -148,7 +148,7 @@ func TestCascadingHostAnswersForItself(t *testing.T) {
 // The primary has as many senders as url has standbys.
 func TestCascadingHostHidesNoUnlistedStandby(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
-	upstream, unlisted := f.startStandby(), f.startStandby()
+	upstream, _ := f.startStandby(), f.startStandby()
 	cascading := (&testFleet{T: t, server: upstream}).startStandby()
 	f.stopOrigin()
 	f.config.URL = formatMultiHostURL(getSocketDirectory(f.server), getSocketDirectory(upstream), getSocketDirectory(cascading))
@@ -157,19 +157,18 @@ func TestCascadingHostHidesNoUnlistedStandby(t *testing.T) {
 	}
 	f.startOrigin()
 	f.expectValue("price:{1}", "1.00")
-	f.expectProgressFor(cdc.EvidenceTimeout)
-	f.promoteStandby(unlisted)
-	f.expectLastingRefusal()
+	f.waitForStandbyWarning("standbys is 3, expected at most the 2 of url")
 }
 
-func TestWithdrawnHostHidesNoUnlistedStandby(t *testing.T) {
+func TestReturnedHostHidesNoUnlistedStandbyOfItsName(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	withdrawn := f.startListedStandby()
 	f.withdrawStandby(formatHostTarget(withdrawn))
 	f.requireNoError(withdrawn.Stop("fast"))
-	f.promoteStandby(f.startNamedStandby(defaultStandbyName, false))
+	unlisted := f.startStandby()
 	f.requireNoError(withdrawn.Resume())
-	f.waitUntilPromotable(formatHostTarget(withdrawn))
+	f.waitUntilUnlisted(defaultStandbyName, 2)
+	f.promoteStandby(unlisted)
 	f.expectLastingRefusal()
 }
 
@@ -212,7 +211,7 @@ func TestWithdrawnStandbyThatUsedItsSlotWhileTheOriginWasDownIsAwaited(t *testin
 	})
 	f.promoteStandby(standby)
 	f.startOrigin()
-	f.waitForStatus(`"second@slot": it is not streaming`)
+	f.waitForStatus(`"second@slot-`)
 	f.expectNoProgress()
 }
 
@@ -265,16 +264,18 @@ func TestHostIsWithdrawnWithoutItsPortUnlessThatIsAmbiguous(t *testing.T) {
 	}
 }
 
-func TestWithdrawalEndsAtTheNextReceiver(t *testing.T) {
-	for _, test := range []struct {
-		receiverID int64
-		expected   hostRole
-	}{{42, roleWithdrawn}, {anyReceiverID, roleWithdrawn}, {41, rolePromotable}, {0, rolePromotable}} {
-		set := standbySet{hosts: []listedHost{{address: "db-2:5432", role: roleWithdrawn, startUnixMicro: 11, receiverID: test.receiverID}}}
-		report := &hostReport{probeResult: probeResult{serverIdentity: serverIdentity{7, 1, 11}}, IsStandby: true, CanSeeReceiver: true, ReceiverID: 42, ReceivedTimeline: 1, FlushedLSN: 200}
-		view := &standbyView{primary: serverIdentity{7, 1, 9}, listing: &senderListing{FlushedLSN: 200}, reports: map[string]*hostReport{"db-2:5432": report}}
-		if set.recordReport("db-2:5432", view); set.hosts[0].role != test.expected {
-			t.Errorf("after the receiver %d, the host is %+v, expected the role %d", test.receiverID, set.hosts[0], test.expected)
+func TestWithdrawalEndsAtALaterReceiver(t *testing.T) {
+	for _, role := range []hostRole{roleWithdrawn, rolePrimary} {
+		for receiverUnixMicro, expected := range map[int64]hostRole{99: roleWithdrawn, 101: roleJoining} {
+			set := standbySet{hosts: []listedHost{{address: "db-2:5432", role: role, startUnixMicro: 10, withdrawnUnixMicro: 100}}}
+			report := &hostReport{
+				probeResult: probeResult{serverIdentity: serverIdentity{7, 1, 11}}, IsStandby: true, CanSeeReceiver: true,
+				ReceiverID: 42, ReceivedTimeline: 1, FlushedLSN: 200, askedLSN: 200, receiverUnixMicro: receiverUnixMicro,
+			}
+			view := &standbyView{primary: serverIdentity{7, 1, 9}, listing: &senderListing{FlushedLSN: 200}, reports: map[string]*hostReport{"db-2:5432": report}}
+			if set.recordReport("db-2:5432", view); set.hosts[0].role != expected {
+				t.Errorf("after a receiver from %d, the host of role %d is %+v, expected the role %d", receiverUnixMicro, role, set.hosts[0], expected)
+			}
 		}
 	}
 }

@@ -6,9 +6,6 @@ import (
 	"example.com/lodestar/internal/format/wire"
 )
 
-// anyReceiverID stands for the WAL receiver of a withdrawn host, which format 5 lacks.
-const anyReceiverID = -1
-
 // decodeNamedStandbys reads the set in format 5 of the lineage, which counted the standbys of each name.
 // The standbys of a name that the hosts of url did not account for become unlisted ones.
 func decodeNamedStandbys(c *wire.Codec, set *standbySet) {
@@ -26,7 +23,7 @@ func decodeNamedStandbys(c *wire.Codec, set *standbySet) {
 		wire.Slice(c, &member.senderIDs, wire.Int)
 		wire.Slice(c, new([]string), wire.String)
 	})
-	hostCounts := map[string]int{}
+	runsByName := map[string][]int64{}
 	wire.Slice(c, &set.hosts, func(c *wire.Codec, host *listedHost) {
 		var name string
 		var isPromotable bool
@@ -35,19 +32,25 @@ func decodeNamedStandbys(c *wire.Codec, set *standbySet) {
 		wire.Bool(c, &isPromotable)
 		wire.Slice(c, new([]int64), wire.Int)
 		wire.Int(c, &host.startUnixMicro)
+		if name != "" {
+			host.senderKey = getSenderKey(name)
+		}
 		switch host.aliveUnixMicro = host.startUnixMicro; {
 		case isPromotable:
-			host.serverID, host.timeline = host.startUnixMicro, set.timeline.timeline
-			hostCounts[name]++
+			host.role, host.serverID, host.timeline = roleJoining, host.startUnixMicro, set.timeline.timeline
+			host.primaryTimeline = host.timeline
+			runs := runsByName[name]
+			addOnce(&runs, host.startUnixMicro)
+			runsByName[name] = runs
 		case name == "":
-			host.role = rolePrimary
+			host.role, host.writableTimeline = rolePrimary, set.timeline.timeline
 		default:
-			host.role, host.receiverID = roleWithdrawn, anyReceiverID
+			host.role = roleWithdrawn
 		}
 	})
 	wire.Slice(c, &set.slots, codePhysicalSlot)
 	for _, member := range members {
-		if member.count > 0 && member.count <= hostCounts[member.name] {
+		if member.count > 0 && member.count <= len(runsByName[member.name]) {
 			continue
 		}
 		// A standby without a sender gets a small ID, which no sender has.
@@ -56,7 +59,7 @@ func decodeNamedStandbys(c *wire.Codec, set *standbySet) {
 			senderIDs = append(senderIDs, int64(len(senderIDs)+1))
 		}
 		for _, id := range senderIDs {
-			set.unlisted = append(set.unlisted, unlistedStandby{name: member.name, senderID: id, isWithdrawn: member.count == 0})
+			set.unlisted = append(set.unlisted, unlistedStandby{name: member.name, startUnixMicro: id, isWithdrawn: member.count == 0})
 		}
 	}
 }

@@ -48,9 +48,12 @@ type standbyMonitor struct {
 	slotCopies *slotCopies
 	// These belong to readListing. recordedAt is when the set last saw a listing, on a clock that counts suspensions.
 	recordedAt clock.Instant
-	// sampledLSN, the primary's position at sampledAt, is the next recentLSN.
-	recentLSN, sampledLSN pglogrepl.LSN
-	sampledAt             time.Time
+	// sampled, the primary's position at sampledAt, is the next recent.
+	recent, sampled positionSample
+	sampledAt       time.Time
+	// connections describes the senders and receivers since stableLSN.
+	connections string
+	stableLSN   pglogrepl.LSN
 
 	mutex sync.Mutex // guards the fields below, and is taken after that of lineage
 	// listing is the last one that the set has seen, or nil.
@@ -63,8 +66,12 @@ type standbyMonitor struct {
 	pendingLSN   pglogrepl.LSN
 	pendingSince time.Time
 	behind       []standbyProgress
-	// hasNewSender is set while the primary has a sender that has not been counted as a host's.
-	hasNewSender bool
+	// isCounted is set once each host has replied or failed since stableLSN, or if the primary has no sender that it could have.
+	isCounted bool
+	// isUnconstrained is set while no standby is awaited. Commits are then served without a listing, up to servedLSN.
+	isUnconstrained bool
+	servedLSN       pglogrepl.LSN
+	warnings        []string
 }
 
 func newStandbyMonitor(c *config.Postgres, primary probeResult, stored *lineageStore, getPolicy func() *standbyPolicy, requestMarker func()) *standbyMonitor {
@@ -102,6 +109,23 @@ func (m *standbyMonitor) awaitLSN(ctx context.Context, lsn pglogrepl.LSN, deadli
 			return cdc.ErrDisconnected
 		}
 	}
+}
+
+// serveUnconstrained reports whether no standby is awaited. One that joins later is then promotable only once it has lsn.
+func (m *standbyMonitor) serveUnconstrained(lsn pglogrepl.LSN) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isUnconstrained {
+		m.servedLSN = max(m.servedLSN, lsn)
+	}
+	return m.isUnconstrained
+}
+
+// wakePollers repeats each query at once.
+func (m *standbyMonitor) wakePollers() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.wakePollersLocked()
 }
 
 func (m *standbyMonitor) wakePollersLocked() {
@@ -163,24 +187,17 @@ func (m *standbyMonitor) pollHost(ctx context.Context, host endpoint) error {
 	reader := &hostReader{config: m.config, host: host, slotCopies: m.slotCopies}
 	defer reader.disconnect()
 	previous, retryDelay := new(hostReport), cdc.MarkerInterval
-	var previousChangedLSN pglogrepl.LSN
 	return m.pollServer(ctx, func() (pglogrepl.LSN, error) {
 		m.mutex.Lock()
-		listing := cmp.Or(m.listing, new(senderListing))
-		askedLSN := max(m.requestedLSN, listing.FlushedLSN)
+		askedLSN := max(m.requestedLSN, cmp.Or(m.listing, new(senderListing)).FlushedLSN)
 		m.mutex.Unlock()
+		askedAt := time.Now()
 		report := reader.readReport(ctx)
-		report.askedLSN, report.aliveUnixMicro = askedLSN, report.NowUnixMicro
-		if report.err == nil && report.ReceiverID == 0 {
-			report.detachment = &detachment{senders: listing.Senders}
-			if previous.detachment != nil && slices.Equal(previous.detachment.senders.listIDs(), listing.Senders.listIDs()) {
-				report.detachment = previous.detachment
-			}
-		}
-		if report.StartUnixMicro == previous.StartUnixMicro && listing.changedLSN == previousChangedLSN {
+		report.askedLSN, report.receiverUnixMicro, report.aliveUnixMicro = askedLSN, askedAt.UnixMicro()-report.ReceiverAgeMicro, report.NowUnixMicro
+		if report.StartUnixMicro == previous.StartUnixMicro {
 			report.aliveUnixMicro = previous.aliveUnixMicro
 		}
-		previous, previousChangedLSN = report, listing.changedLSN
+		previous = report
 		if err := m.applyReport(report); err != nil {
 			return 0, err
 		}
@@ -205,7 +222,7 @@ func (m *standbyMonitor) isSettled() bool {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.listing != nil && !m.hasNewSender
+	return m.isCounted
 }
 
 func (m *standbyMonitor) applyReport(report *hostReport) error {
@@ -213,6 +230,7 @@ func (m *standbyMonitor) applyReport(report *hostReport) error {
 	reached := report.probeResult
 	reached.Timeline = max(reached.Timeline, report.ReceivedTimeline)
 	return m.lineage.runTransaction(func(l *lineage) error {
+		l.standbys.recordWritable(m.primary.serverIdentity, &report.probeResult)
 		if err := l.checkUnrivaled(&m.primary, &reached); err != nil {
 			return err
 		}
@@ -241,26 +259,28 @@ func (m *standbyMonitor) readListing(ctx context.Context, reader *senderReader) 
 	if err != nil {
 		return 0, err
 	}
-	for _, report := range reports {
-		if report.detachment != nil {
-			report.detachment.laterLSN = cmp.Or(report.detachment.laterLSN, listing.FlushedLSN)
-		}
+	if connections := describeConnections(listing, reports); connections != m.connections {
+		m.connections, m.stableLSN = connections, listing.FlushedLSN
 	}
 	if elapsed := listing.listedAt.Sub(m.sampledAt); elapsed >= missingStandbyDelay/2 {
-		if m.recentLSN = m.sampledLSN; elapsed >= missingStandbyDelay {
-			m.recentLSN = listing.FlushedLSN
+		current := positionSample{listing.FlushedLSN, listing.listedAt.UnixMicro()}
+		if m.recent = m.sampled; elapsed >= missingStandbyDelay {
+			m.recent = current
 		}
-		m.sampledLSN, m.sampledAt = listing.FlushedLSN, listing.listedAt
+		m.sampled, m.sampledAt = current, listing.listedAt
 	}
-	view := &standbyView{primary: m.primary.serverIdentity, primaryAddress: m.primary.endpoint.formatHost(), policy: m.getPolicy(), listing: listing, reports: reports, recentLSN: m.recentLSN}
+	view := &standbyView{
+		primary: m.primary.serverIdentity, primaryAddress: m.primary.endpoint.formatHost(), policy: m.getPolicy(),
+		listing: listing, reports: reports, recent: m.recent, stableLSN: m.stableLSN,
+	}
 	var isFollowed bool
 	err = m.lineage.applyChange(func(l *lineage) {
-		// Until its first marker, the server may have another history, whose standbys do not matter.
+		// Until its stream has passed the cursor, the server may have another history, whose standbys do not matter.
 		if isFollowed = l.followed == view.primary; !isFollowed {
 			return
 		}
 		if clock.Now().Sub(m.recordedAt) > cdc.EvidenceTimeout || m.recordedAt == 0 {
-			l.standbys.recordUnobservedSlots(view.primary, listing)
+			l.standbys.recordUnobservedSlots(view)
 		}
 		m.recordedAt = clock.Now()
 		l.standbys.recordView(view)
@@ -269,21 +289,47 @@ func (m *standbyMonitor) readListing(ctx context.Context, reader *senderReader) 
 		return 0, err
 	}
 	// The change of the set is durable before a marker counts.
-	var needsMarker bool // Hosts account for a new sender only with WAL that is later than it.
+	isCounted := view.isCounted()
 	err = m.lineage.applyChange(func(l *lineage) {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		m.listing, m.hasNewSender = listing, len(listing.Senders.omitNames(view.policy.unpromotable)) > len(l.standbys.listedSenderIDs)
-		position, needsMarker = listing.FlushedLSN, m.hasNewSender && listing.FlushedLSN == listing.changedLSN
-		for _, progress := range l.standbys.listSenderProgress(view) {
+		if m.listing == nil {
+			m.servedLSN = listing.FlushedLSN // It covers what earlier sessions have served.
+		}
+		m.listing, m.isCounted, m.warnings, position = listing, isCounted, l.standbys.listWarnings(view), listing.FlushedLSN
+		for _, progress := range l.standbys.listUnlistedProgress(listing) {
 			position = min(position, progress.acknowledgedLSN)
 		}
 		m.advanceLocked(&l.standbys)
 	})
-	if needsMarker {
-		m.requestMarker()
+	if !isCounted && listing.FlushedLSN == m.stableLSN {
+		m.requestMarker() // Only later WAL shows which senders stream.
 	}
 	return position, err
+}
+
+// describeConnections has another result whenever a sender of the primary or a host's receiver starts or ends.
+func describeConnections(listing *senderListing, reports map[string]*hostReport) string {
+	var text []byte
+	for _, sender := range listing.Senders {
+		text = fmt.Appendln(text, sender.StartUnixMicro, sender.ProcessID, sender.Name)
+	}
+	for _, address := range slices.Sorted(maps.Keys(reports)) {
+		text = fmt.Appendln(text, reports[address].StartUnixMicro, reports[address].ReceiverID)
+	}
+	return string(text)
+}
+
+func (v *standbyView) isCounted() bool {
+	if len(v.listing.Senders.omitNames(v.policy.unpromotable)) == 0 {
+		return true
+	}
+	for address, report := range v.reports {
+		if address != v.primaryAddress && report.askedLSN <= v.stableLSN {
+			return false
+		}
+	}
+	return v.listing.FlushedLSN > v.stableLSN
 }
 
 // advanceLocked raises acknowledgedLSN to what the last listing and reports show.
@@ -300,6 +346,8 @@ func (m *standbyMonitor) advanceLocked(set *standbySet) {
 		close(m.advanced)
 		m.acknowledgedLSN, m.advanced = acknowledged, make(chan struct{})
 	}
+	m.isUnconstrained = len(requirements) == 0
+	set.recordProgress(requirements, max(m.servedLSN, m.acknowledgedLSN))
 	if acknowledged >= m.pendingLSN || len(m.behind) == 0 {
 		m.pendingLSN, m.pendingSince = m.listing.FlushedLSN, m.listing.listedAt
 	}
@@ -317,6 +365,16 @@ func (m *standbyMonitor) listMissing() []standbyProgress {
 		return nil
 	}
 	return m.behind
+}
+
+// listWarnings returns those of the last listing. A nil monitor has none.
+func (m *standbyMonitor) listWarnings() []string {
+	if m == nil {
+		return nil
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.warnings
 }
 
 // checkStandbys returns an error that names the missing standbys and the remedy, if there are any.

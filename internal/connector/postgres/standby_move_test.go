@@ -28,7 +28,7 @@ func TestHostLeavesOnlyForAPrimaryOfALaterTimelineThanItStreamed(t *testing.T) {
 	for timeline, roleIfFollowed := range map[uint32]hostRole{1: rolePromotable, 2: rolePromotable, 3: rolePrimary} {
 		server := serverIdentity{7, timeline, 20}
 		for primary, expected := range map[serverIdentity]hostRole{server: roleIfFollowed, {7, 4, 30}: rolePromotable} {
-			set := standbySet{hosts: []listedHost{{address: "db-2:5432", startUnixMicro: 11, timeline: 2}}}
+			set := standbySet{hosts: []listedHost{{address: "db-2:5432", role: rolePromotable, startUnixMicro: 11, timeline: 2}}}
 			report := &hostReport{probeResult: probeResult{serverIdentity: server}}
 			if set.recordReport("db-2:5432", &standbyView{primary: primary, policy: new(standbyPolicy), reports: map[string]*hostReport{"db-2:5432": report}}); set.hosts[0].role != expected {
 				t.Errorf("after a primary of timeline %d replied while %v was followed, the host is %+v, expected the role %d", timeline, primary, set.hosts[0], expected)

@@ -35,7 +35,7 @@ func (s *ServerProbe) AwaitStandbys(ctx context.Context, c *config.Postgres) err
 		return cmp.Or(reached.err, errOtherServer)
 	}
 	// No origin runs that could withdraw a host, so its removal from url states the same.
-	s.standbys.removeHosts(func(host listedHost) bool { return !slices.Contains(policy.listAddresses(), host.address) })
+	s.standbys.hosts = slices.DeleteFunc(s.standbys.hosts, func(host listedHost) bool { return !slices.Contains(policy.listAddresses(), host.address) })
 	known := &lineageStore{current: lineage{followed: s.primary.serverIdentity, standbys: s.standbys}}
 	err = newStandbyMonitor(c, s.primary, known, func() *standbyPolicy { return policy }, func() {}).awaitMessage(ctx, conn)
 	s.standbys = known.current.standbys

@@ -18,26 +18,24 @@ var (
 
 // standbySet lists the servers that may be promoted, each of which must acknowledge every marker. It does no I/O.
 //
-// Such a standby is a host of url, and answers for itself. No name on the primary ever identifies one.
-// It leaves only by becoming the followed primary, or by an operator's statement that it will not be promoted.
+// Those are the hosts of url, and each answers for itself. One leaves only by replying as the followed primary, or by an operator's
+// statement that it will not be promoted. What the primary shows can add a requirement, and never meets or removes that of a host.
 type standbySet struct {
 	// timeline is that of the primary in the last listing.
 	timeline timelineFloor
 	// hosts lacks the hosts of url that have never replied. No marker counts while there is one.
-	hosts []listedHost
-	// listedSenderIDs are the primary's WAL senders that were counted as those of hosts.
-	listedSenderIDs []int64
-	unlisted        []unlistedStandby
-	// newSenders is not stored, so that a host's reconnection takes no write. One that has ended is in unlisted too.
-	newSenders []newSender
-	// slots are the physical slots in the last listing. One that no recorded sender uses counts as idle.
+	hosts    []listedHost
+	unlisted []unlistedStandby
+	// slots are the physical slots in the last listing.
 	slots []physicalSlot
 }
 
 type hostRole int
 
 const (
-	rolePromotable hostRole = iota
+	// roleJoining is awaited like rolePromotable, but may lack commits that the origin has served.
+	roleJoining hostRole = iota
+	rolePromotable
 	roleWithdrawn
 	// rolePrimary is also that of a former primary, until it has caught up as a standby.
 	rolePrimary
@@ -51,13 +49,17 @@ type listedHost struct {
 	startUnixMicro, aliveUnixMicro int64
 	// serverID is the start of the server's first run as a standby, and outlasts restarts. It is 0 if the host has been no standby.
 	serverID int64
-	// receiverID is the run's last WAL receiver, 0 or anyReceiverID. Any other one ends a withdrawal.
-	receiverID int64
-	// These are from when that receiver was first seen: the timeline that it streamed, its senderKey, and the primary's time.
-	timeline          uint32
-	senderKey         string
-	receiverUnixMicro int64
+	// timeline is the last that it streamed while it was awaited, and writableTimeline the latest on which it was no standby.
+	timeline, writableTimeline uint32
+	// primaryTimeline is that of the last followed primary beside which it replied as a standby. Its own promotion is later than that one's.
+	primaryTimeline uint32
+	// senderKey is that of its last WAL receiver, or "".
+	senderKey string
+	// withdrawnUnixMicro is on the origin's clock. A WAL receiver that starts later ends the withdrawal.
+	withdrawnUnixMicro int64
 }
+
+func (h *listedHost) isAwaited() bool { return h.role == roleJoining || h.role == rolePromotable }
 
 // standbyView is what is known about the standbys at one time.
 type standbyView struct {
@@ -68,8 +70,25 @@ type standbyView struct {
 	listing        *senderListing
 	// reports has one for each host of policy, by its address.
 	reports map[string]*hostReport
-	// recentLSN is a position that the primary had at most missingStandbyDelay ago. A standby that has it has caught up.
-	recentLSN pglogrepl.LSN
+	// recent is a position that the primary had at most missingStandbyDelay ago.
+	recent positionSample
+	// stableLSN is the position of the first listing that had the senders of listing, and the receivers of reports.
+	stableLSN pglogrepl.LSN
+}
+
+type positionSample struct {
+	lsn       pglogrepl.LSN
+	unixMicro int64
+}
+
+// isCaughtUp reports whether the standby of report can be awaited without a refusal. It has all that was acknowledged, or its
+// receiver has worked off the backlog and lags little.
+func (v *standbyView) isCaughtUp(report *hostReport) bool {
+	// A standby that outlived a restore can be ahead of the primary.
+	if report.checkStreaming(v.primary) != nil || report.FlushedLSN < v.recent.lsn || report.FlushedLSN > v.listing.FlushedLSN {
+		return false
+	}
+	return report.askedLSN != 0 && report.FlushedLSN >= report.askedLSN || v.recent.unixMicro >= report.receiverUnixMicro
 }
 
 // standbyProgress is how far one requirement of a marker is met.
@@ -89,15 +108,17 @@ func codeStandbySet(c *wire.Codec, set *standbySet) {
 		wire.Int(c, &host.startUnixMicro)
 		wire.Int(c, &host.aliveUnixMicro)
 		wire.Int(c, &host.serverID)
-		wire.Int(c, &host.receiverID)
 		wire.Int(c, &host.timeline)
+		wire.Int(c, &host.writableTimeline)
+		wire.Int(c, &host.primaryTimeline)
 		wire.String(c, &host.senderKey)
-		wire.Int(c, &host.receiverUnixMicro)
+		wire.Int(c, &host.withdrawnUnixMicro)
 	})
-	wire.Slice(c, &set.listedSenderIDs, wire.Int)
 	wire.Slice(c, &set.unlisted, func(c *wire.Codec, standby *unlistedStandby) {
 		wire.String(c, &standby.name)
-		wire.Int(c, &standby.senderID)
+		wire.Int(c, &standby.startUnixMicro)
+		wire.Int(c, &standby.processID)
+		wire.Bool(c, &standby.isSlot)
 		wire.Bool(c, &standby.isWithdrawn)
 	})
 	wire.Slice(c, &set.slots, codePhysicalSlot)
@@ -123,49 +144,61 @@ func (s *standbySet) setHost(host listedHost) {
 
 // recordView is called for each listing of the server that the origin follows. The reports in view precede that listing.
 func (s *standbySet) recordView(view *standbyView) {
-	s.timeline = timelineFloor{view.primary.SystemID, view.primary.Timeline}
-	for index := range s.hosts {
-		if host := &s.hosts[index]; host.startUnixMicro == view.primary.StartUnixMicro {
-			host.role = rolePrimary
-		}
-	}
+	s.timeline, s.slots = timelineFloor{view.primary.SystemID, view.primary.Timeline}, view.listing.Slots
+	s.recordPrimary(view.primary)
 	addresses := view.policy.listAddresses()
 	for _, address := range addresses {
 		s.recordReport(address, view)
 	}
-	s.removeHosts(func(host listedHost) bool {
-		return !slices.Contains(addresses, host.address) && (host.role != rolePromotable || s.hasOtherAddress(&host, addresses))
+	s.hosts = slices.DeleteFunc(slices.Clone(s.hosts), func(host listedHost) bool {
+		return !slices.Contains(addresses, host.address) && (!host.isAwaited() || s.hasOtherAddress(&host, addresses))
 	})
 	s.recordSenders(view)
-	s.recordSlots(view.listing)
 }
 
-// awaitFormerPrimary makes the hosts of former promotable again if it was a standby, and another promotable one has not streamed its timeline.
+// recordPrimary exempts the hosts that last replied from the run of the followed primary.
+func (s *standbySet) recordPrimary(primary serverIdentity) {
+	for index := range s.hosts {
+		if host := &s.hosts[index]; host.startUnixMicro == primary.StartUnixMicro {
+			host.role, host.writableTimeline = rolePrimary, primary.Timeline
+		}
+	}
+}
+
+// awaitFormerPrimary awaits the hosts of former again if it was a standby, and another awaited one has not replied as a standby beside it.
 // That one may have been promoted first, even to a later timeline, so former may still be the current primary.
 func (s *standbySet) awaitFormerPrimary(former serverIdentity) {
 	if !slices.ContainsFunc(s.hosts, func(host listedHost) bool {
-		return host.role == rolePromotable && host.serverID != 0 && host.timeline < former.Timeline
+		return host.isAwaited() && host.serverID != 0 && host.primaryTimeline < former.Timeline
 	}) {
 		return
 	}
 	for index := range s.hosts {
 		if host := &s.hosts[index]; host.role == rolePrimary && host.serverID != 0 && host.startUnixMicro == former.StartUnixMicro {
-			host.role = rolePromotable
+			host.role = roleJoining
 		}
 	}
 }
 
-// removeHosts has the senders counted again, since a removed host may still be behind one.
-func (s *standbySet) removeHosts(isRemoved func(listedHost) bool) {
-	if kept := slices.DeleteFunc(slices.Clone(s.hosts), isRemoved); len(kept) < len(s.hosts) {
-		s.hosts, s.listedSenderIDs = kept, nil
+// recordWritable awaits the host of other if that was promoted since the origin last saw it. A standby that has missed promotions
+// takes an earlier timeline than that of primary at its own, so the numbers do not show which came last.
+func (s *standbySet) recordWritable(primary serverIdentity, other *probeResult) {
+	if !other.IsWritable || other.serverIdentity == primary || other.SystemID != primary.SystemID || other.Timeline > primary.Timeline {
+		return // A later timeline supersedes primary for good.
+	}
+	address := other.endpoint.formatHost()
+	if host := *cmp.Or(s.findHost(address), &listedHost{address: address}); other.Timeline > max(host.timeline, host.writableTimeline) {
+		if host.writableTimeline = other.Timeline; !host.isAwaited() {
+			host.role, host.withdrawnUnixMicro = roleJoining, 0
+		}
+		s.setHost(host)
 	}
 }
 
 // hasOtherAddress reports whether the run of host is also awaited at another of addresses.
 func (s *standbySet) hasOtherAddress(host *listedHost, addresses []string) bool {
 	return host.startUnixMicro != 0 && slices.ContainsFunc(s.hosts, func(other listedHost) bool {
-		return other.address != host.address && other.role == rolePromotable && other.startUnixMicro == host.startUnixMicro && slices.Contains(addresses, other.address)
+		return other.address != host.address && other.isAwaited() && other.startUnixMicro == host.startUnixMicro && slices.Contains(addresses, other.address)
 	})
 }
 
@@ -196,67 +229,68 @@ func (s *standbySet) recordLastReport(last *hostReport) {
 	}
 }
 
-// hasReceiver reports whether report shows the connection to the primary that h last had.
-func (h *listedHost) hasReceiver(report *hostReport) bool {
-	return report.StartUnixMicro == h.startUnixMicro && (h.receiverID == anyReceiverID || h.receiverID == report.ReceiverID)
-}
-
 func (s *standbySet) recordReport(address string, view *standbyView) {
 	report, primary := view.reports[address], view.primary
-	host := *cmp.Or(s.findHost(address), &listedHost{address: address})
 	if report.err != nil || report.SystemID != primary.SystemID {
 		return
 	}
+	host := *cmp.Or(s.findHost(address), &listedHost{address: address})
 	if s.checkRestart(&host, report) != nil {
-		if host.role == rolePromotable && !s.hasOtherAddress(&host, view.policy.listAddresses()) {
+		if host.isAwaited() && !s.hasOtherAddress(&host, view.policy.listAddresses()) {
 			return
 		}
 		host.serverID = 0
 	}
 	if !report.IsStandby {
-		// A standby that has missed promotions takes an earlier timeline at its own, so that does not show which came last.
-		isAwaited := s.findHost(address) != nil && host.role == rolePromotable && !s.hasOtherAddress(&host, view.policy.listAddresses())
-		if report.serverIdentity == primary || report.Timeline < primary.Timeline && !isAwaited {
-			s.setHost(listedHost{address: address, role: rolePrimary, startUnixMicro: report.StartUnixMicro, serverID: host.serverID})
+		if report.serverIdentity == primary {
+			s.setHost(listedHost{
+				address: address, role: rolePrimary, startUnixMicro: report.StartUnixMicro, serverID: host.serverID, writableTimeline: primary.Timeline, senderKey: host.senderKey,
+			})
 		}
 		return
 	}
-	// A standby that outlived a restore can be ahead of the primary.
-	isCaughtUp := report.checkStreaming(primary) == nil && report.FlushedLSN >= view.recentLSN && report.FlushedLSN <= view.listing.FlushedLSN
-	switch {
-	case host.role == rolePromotable, host.role == roleWithdrawn && host.hasReceiver(report):
-	case isCaughtUp:
-		host.role = rolePromotable
-	default:
-		return
+	if !host.isAwaited() && view.isCaughtUp(report) && report.receiverUnixMicro >= host.withdrawnUnixMicro {
+		host.role, host.withdrawnUnixMicro = roleJoining, 0
+	} else if host.role == rolePrimary && host.withdrawnUnixMicro != 0 {
+		host.role = roleWithdrawn
 	}
-	if host.startUnixMicro != report.StartUnixMicro {
-		host = listedHost{address: address, startUnixMicro: report.StartUnixMicro, serverID: host.serverID, timeline: host.timeline, senderKey: host.senderKey}
+	if report.ReceiverID != 0 {
+		host.senderKey = getSenderKey(report.SenderName)
 	}
-	host.serverID = cmp.Or(cmp.Or(s.findRun(report.StartUnixMicro), &host).serverID, report.StartUnixMicro)
-	if report.ReceiverID != 0 && (report.ReceiverID != host.receiverID || report.ReceivedTimeline != host.timeline) {
-		host.receiverID, host.timeline = report.ReceiverID, report.ReceivedTimeline
-		host.senderKey, host.receiverUnixMicro = getSenderKey(report.SenderName), view.listing.NowUnixMicro
-		view.listing.receiverChangedLSN = view.listing.FlushedLSN
+	if host.isAwaited() {
+		host.serverID = cmp.Or(cmp.Or(s.findRun(report.StartUnixMicro), &host).serverID, report.StartUnixMicro)
+		if host.startUnixMicro != report.StartUnixMicro {
+			host.startUnixMicro, host.aliveUnixMicro = report.StartUnixMicro, 0
+		}
+		host.primaryTimeline = primary.Timeline
+		host.timeline, host.aliveUnixMicro = cmp.Or(report.ReceivedTimeline, host.timeline), max(host.aliveUnixMicro, report.aliveUnixMicro)
 	}
-	host.aliveUnixMicro = max(host.aliveUnixMicro, report.aliveUnixMicro)
 	s.setHost(host)
 }
 
 // listProgress returns the requirements of a marker, for a view whose listing recordView has seen.
 func (s *standbySet) listProgress(view *standbyView) (requirements []standbyProgress) {
 	for _, address := range s.listAddresses(view.policy) {
-		if host := s.findHost(address); host == nil || host.role == rolePromotable {
+		if host := s.findHost(address); host == nil || host.isAwaited() {
 			requirements = append(requirements, s.getHostProgress(address, host, view))
 		}
 	}
-	return append(requirements, s.listSenderProgress(view)...)
+	return append(requirements, s.listUnlistedProgress(view.listing)...)
+}
+
+// recordProgress makes each joining host promotable that has servedLSN. No commit after that may be served without requirements.
+func (s *standbySet) recordProgress(requirements []standbyProgress, servedLSN pglogrepl.LSN) {
+	for _, progress := range requirements {
+		if host := s.findHost(progress.target); host != nil && progress.acknowledgedLSN >= servedLSN {
+			host.role = rolePromotable
+		}
+	}
 }
 
 // listAwaited returns the targets of the recorded standbys that markers wait for.
 func (s *standbySet) listAwaited() (targets []string) {
 	for _, host := range s.hosts {
-		if host.role == rolePromotable {
+		if host.isAwaited() {
 			targets = append(targets, host.address)
 		}
 	}
@@ -268,7 +302,7 @@ func (s *standbySet) listAwaited() (targets []string) {
 	return targets
 }
 
-// listAddresses returns the hosts of url, and those that were removed from it while they were promotable.
+// listAddresses returns the hosts of url, and those that were removed from it while they were awaited.
 func (s *standbySet) listAddresses(policy *standbyPolicy) []string {
 	addresses := policy.listAddresses()
 	for _, host := range s.hosts {
@@ -296,10 +330,19 @@ func (s *standbySet) getHostProgress(address string, host *listedHost, view *sta
 	return progress
 }
 
+// dropExemptions is called for a set that may be an old copy. Each withdrawal may have ended since, and each primary become a standby.
+func (s *standbySet) dropExemptions() {
+	s.hosts = slices.DeleteFunc(s.hosts, func(host listedHost) bool { return !host.isAwaited() })
+	for index := range s.hosts {
+		s.hosts[index].role = roleJoining
+	}
+	s.unlisted = slices.DeleteFunc(s.unlisted, func(standby unlistedStandby) bool { return standby.isWithdrawn })
+}
+
 // withdrawAll is called when an operator confirms a history, and so states that the servers of any other are stopped for good.
 func (s *standbySet) withdrawAll() {
 	for index, host := range s.hosts {
-		s.hosts[index] = listedHost{address: host.address, role: roleWithdrawn}
+		s.hosts[index] = listedHost{address: host.address, role: roleWithdrawn, senderKey: host.senderKey}
 	}
-	s.listedSenderIDs, s.unlisted, s.newSenders = nil, nil, nil
+	s.unlisted = nil
 }

@@ -50,14 +50,13 @@ func ClassifyStandbys(ctx context.Context, settings *config.Postgres) (notes []s
 	}
 	var senders walSenders
 	var streamingHosts []string
-	view := &standbyView{primary: primary.serverIdentity, policy: policy, reports: map[string]*hostReport{}}
 	detachedCount, seenRuns := 0, map[int64]bool{primary.StartUnixMicro: true}
 	for _, host := range policy.hosts {
 		if len(policy.hosts) == 1 {
 			break // It is the primary.
 		}
 		report := readSettledReport(ctx, settings, host)
-		if view.reports[host.formatHost()] = report; report.err == nil && seenRuns[report.StartUnixMicro] {
+		if report.err == nil && seenRuns[report.StartUnixMicro] {
 			continue
 		}
 		seenRuns[report.StartUnixMicro] = true
@@ -76,21 +75,7 @@ func ClassifyStandbys(ctx context.Context, settings *config.Postgres) (notes []s
 	for _, name := range policy.unpromotable {
 		notes = append(notes, fmt.Sprintf("Standby %q must never be promoted, and delays nothing.", name))
 	}
-	view.listing = listing
-	upstreamNotes, upstreamErr := checkUpstreams(view)
-	return append(notes, upstreamNotes...), errors.Join(upstreamErr, checkSenderCount(slices.Concat(listing.Senders, senders), streamingHosts, policy), checkIdleSlotCount(listing.Slots, detachedCount, policy))
-}
-
-// checkUpstreams fails if the origin could not tell a standby of the primary from a host that cascades from an unpromotable one.
-func checkUpstreams(view *standbyView) (notes []string, _ error) {
-	for _, sender := range view.listing.Senders.omitNames(view.policy.unpromotable) {
-		if err := view.describeUnknownUpstream(sender.Name); err != nil && len(view.policy.unpromotable) > 0 {
-			return nil, fmt.Errorf("the standby %q may not be in url: %w", sender.Name, err)
-		} else if err != nil {
-			addOnce(&notes, fmt.Sprintf("Standby %q counts as a host only while every attached standby is in url: %v.", sender.Name, err))
-		}
-	}
-	return notes, nil
+	return notes, errors.Join(checkSenderCount(slices.Concat(listing.Senders, senders), streamingHosts, policy), checkIdleSlotCount(listing.Slots, detachedCount, policy))
 }
 
 const classificationHint = "add the host of each standby that may be promoted to url, and the name of any other to unpromotable_standbys"

@@ -58,7 +58,7 @@ func (f *testFleet) withdrawUnlisted(name string) {
 	}
 }
 
-// waitUntilPromotable also waits until the hosts of url account for every sender.
+// waitUntilPromotable also waits until the origin has counted the senders.
 func (f *testFleet) waitUntilPromotable(target string) {
 	f.Helper()
 	f.waitUntil(target+" is promotable", func() bool {
@@ -105,7 +105,7 @@ func (f *testFleet) startNamedStandby(name string, hasSlot bool) *postgrestest.S
 	}
 	count := len(f.listUnlisted(name))
 	standby := f.startStandby(setting)
-	f.waitUntil("the origin awaits another standby named "+name, func() bool { return len(f.listUnlisted(name)) == count+1 })
+	f.waitUntilUnlisted(name, count+1)
 	return standby
 }
 
@@ -212,8 +212,8 @@ func TestSlotStopsProgressOnlyIfItAppearedWhileTheOriginWasDown(t *testing.T) {
 	f.promoteStandby(standby)
 	f.startOrigin()
 	f.expectNoProgress()
-	f.waitForStatus(`"unseen@slot"`)
-	f.withdrawStandby("unseen@slot")
+	f.waitForStatus(`"unseen@slot-`)
+	f.withdrawUnlisted("unseen")
 	f.restartOriginAt(f.server)
 	f.expectValue("price:{1}", "1.00")
 }
@@ -470,13 +470,6 @@ func TestFencedFleetOpensNoSessionAndWaitsForNoStandby(t *testing.T) {
 	}
 	f.restartOriginAt(f.startBaseBackup())
 	f.expectRefusedHistory()
-}
-
-func TestExitingSenderKeepsTheNameOfItsSlot(t *testing.T) {
-	listing := senderListing{Senders: walSenders{{ID: 1, Name: defaultStandbyName}}}
-	if !listing.adoptSenders(&senderListing{Senders: walSenders{{ID: 1, Name: "slot", HasSlot: true}}}) || listing.Senders[0].Name != "slot" {
-		t.Errorf("senders are %+v, expected one named slot", listing.Senders)
-	}
 }
 
 func TestReloadChangesTheUnpromotableStandbys(t *testing.T) {

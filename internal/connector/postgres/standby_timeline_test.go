@@ -69,11 +69,11 @@ func TestFollowedPrimaryStaysAwaitedIfAnotherHostNeverStreamedFromIt(t *testing.
 	f.expectValue("price:{1}", "1.00")
 }
 
-func TestFormerPrimaryIsAwaitedOnlyIfAPromotableHostLacksItsTimeline(t *testing.T) {
+func TestFormerPrimaryIsAwaitedOnlyIfAPromotableHostWasNoStandbyBesideIt(t *testing.T) {
 	for other, expected := range map[listedHost]hostRole{
-		{serverID: 12, timeline: 1}:                      rolePromotable,
-		{serverID: 12, timeline: 2}:                      rolePrimary,
-		{serverID: 12, timeline: 1, role: roleWithdrawn}: rolePrimary,
+		{serverID: 12, primaryTimeline: 1}:                      roleJoining,
+		{serverID: 12, primaryTimeline: 2}:                      rolePrimary,
+		{serverID: 12, primaryTimeline: 1, role: roleWithdrawn}: rolePrimary,
 	} {
 		l := lineage{followed: serverIdentity{7, 2, 11}, standbys: standbySet{hosts: []listedHost{
 			{address: "db-2:5432", role: rolePrimary, startUnixMicro: 11, serverID: 11},

@@ -6,18 +6,23 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pglogrepl"
+
 	"example.com/lodestar/internal/connector/postgres/postgrestest"
 )
 
-// waitUntilListed returns once the set has seen count senders that have caught up.
+// waitUntilListed returns once the set has counted count senders that have caught up.
 func (f *testFleet) waitUntilListed(count int) {
 	f.Helper()
-	f.waitUntil("the origin has listed the senders", func() bool {
+	f.waitUntil("the origin has counted the senders", func() bool {
 		_, _ = f.backend.AwaitProgress() // It makes the origin list them.
 		monitor := f.connector.getStandbyMonitor()
+		if monitor == nil {
+			return false
+		}
 		monitor.mutex.Lock()
 		defer monitor.mutex.Unlock()
-		return monitor.listing != nil && len(monitor.listing.Senders) == count && !slices.ContainsFunc(monitor.listing.Senders, func(s walSender) bool { return s.IsCatchingUp })
+		return monitor.isCounted && len(monitor.listing.Senders) == count
 	})
 }
 
@@ -29,77 +34,16 @@ func (f *testFleet) startUnawaitedStandby(settings ...string) *postgrestest.Serv
 	return standby
 }
 
-func TestStoppedHostHidesNoBriefStandbyOfAnotherName(t *testing.T) {
+func TestStoppedHostHidesNoStandbyOfAnotherName(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	withdrawn := f.startListedStandby()
 	f.withdrawStandby(formatHostTarget(withdrawn))
 	f.requireNoError(withdrawn.Stop("fast"))
 	f.waitUntilListed(0)
 	unlisted := f.startUnawaitedStandby("cluster_name = unlisted")
-	f.waitUntilListed(1)
+	f.waitUntilUnlisted("unlisted", 1)
 	f.promoteStandby(unlisted)
 	f.expectLastingRefusal()
-}
-
-// startCascadingHost lists a host whose upstream server is unpromotable.
-func (f *testFleet) startCascadingHost(name string) *postgrestest.Server {
-	f.config.UnpromotableStandbys = []string{"reports"}
-	f.start(priceTable).expectValue("price:{1}", "1.00")
-	cascading := (&testFleet{T: f.T, server: f.startStandby("cluster_name = reports")}).startStandby("cluster_name = '" + name + "'")
-	f.listServers(f.server, cascading)
-	return cascading
-}
-
-func TestHostThatCascadesFromOutsideURLHidesNoUnlistedStandby(t *testing.T) {
-	t.Parallel()
-	for name, test := range map[string]struct {
-		hostName     string
-		restartsHost bool
-	}{"later standby of its name": {"shared", false}, "earlier standby of another name": {"other", true}} {
-		t.Run(name, func(t *testing.T) {
-			f := newFleet(t, productsSchema)
-			f.promoteBesideCascadingHost(f.startCascadingHost(test.hostName), test.restartsHost)
-			f.expectLastingRefusal()
-		})
-	}
-}
-
-func (f *testFleet) promoteBesideCascadingHost(host *postgrestest.Server, restartsHost bool) {
-	unlisted := f.startStandby("cluster_name = shared")
-	if restartsHost {
-		f.requireNoError(host.Stop("fast"))
-		f.requireNoError(host.Resume())
-		f.expectValue("price:{1}", "1.00")
-	}
-	f.expectProgressFor(attributionTimeout + missingStandbyDelay)
-	f.promoteStandby(unlisted)
-}
-
-func TestHostThatCascadesFromOutsideURLHidesNoEarlierStandbyOfItsName(t *testing.T) {
-	f := newFleet(t, productsSchema)
-	f.promoteBesideCascadingHost(f.startCascadingHost("shared"), true)
-	f.expectLastingRefusal()
-}
-
-// The standby connects after the host, but before the origin first sees the host's receiver.
-func TestHostThatCascadesFromOutsideURLHidesNoStandbyThatPrecedesItsListing(t *testing.T) {
-	f := newFleet(t, productsSchema)
-	f.config.UnpromotableStandbys = []string{"reports"}
-	f.start(priceTable).expectValue("price:{1}", "1.00")
-	cascading := (&testFleet{T: t, server: f.startStandby("cluster_name = reports")}).startStandby("cluster_name = shared")
-	unlisted := f.startStandby("cluster_name = shared")
-	f.stopOrigin()
-	f.config.URL = formatMultiHostURL(getSocketDirectory(f.server), getSocketDirectory(cascading))
-	const hint = "which may be a standby outside url: add that address to url"
-	if _, err := ClassifyStandbys(t.Context(), f.config); !strings.Contains(fmt.Sprint(err), hint) {
-		t.Errorf("ClassifyStandbys = %v, expected %s", err, hint)
-	}
-	f.startOrigin()
-	f.expectValue("price:{1}", "1.00")
-	f.expectProgressFor(attributionTimeout + missingStandbyDelay)
-	f.promoteStandby(unlisted)
-	f.expectLastingRefusal()
-	f.waitForStatus(hint)
 }
 
 // pg_receivewal stands for the pg_basebackup that fills a new standby through its slot.
@@ -117,27 +61,7 @@ func TestSlotThatAnotherClientUsedAtTheOriginsStopIsAwaited(t *testing.T) {
 	f.startOrigin()
 	f.waitUntilFollowing(1)
 	f.expectLastingRefusal()
-	f.waitForStatus(`"second@slot"`)
-}
-
-// The host's last sender had the name of the new one.
-func TestNewSenderIsUnlistedAtOnceIfItStreamsWhileTheHostHasNoReceiver(t *testing.T) {
-	senders := walSenders{{ID: 50, Name: "shared", FlushedLSN: 200}}
-	for name, test := range map[string]struct {
-		report        hostReport
-		expectedCount int
-	}{
-		"no reply":                               {hostReport{probeResult: probeResult{err: errNoReply}}, 0},
-		"reply of the primary before the sender": {hostReport{probeResult: probeResult{serverIdentity: serverIdentity{7, 1, 9}}, detachment: &detachment{laterLSN: 100}}, 0},
-		"no flush after the reply":               {hostReport{IsStandby: true, detachment: &detachment{senders, 200}}, 0},
-		"flush after the reply":                  {hostReport{IsStandby: true, detachment: &detachment{senders, 100}}, 1},
-	} {
-		set := standbySet{hosts: []listedHost{{address: "db-2:5432", role: roleWithdrawn, senderKey: getSenderKey("shared")}}}
-		set.recordSenders(&standbyView{primary: serverIdentity{7, 1, 9}, policy: new(standbyPolicy), listing: &senderListing{Senders: senders}, reports: map[string]*hostReport{"db-2:5432": &test.report}})
-		if len(set.unlisted) != test.expectedCount {
-			t.Errorf("%s: the unlisted standbys are %v, expected %d", name, set.unlisted, test.expectedCount)
-		}
-	}
+	f.waitForStatus(`"second@slot-`)
 }
 
 // The upstream server escapes and truncates an application_name, and a temporary slot is no name.
@@ -162,5 +86,97 @@ func TestHostAccountsForItsSenderWhateverItsName(t *testing.T) {
 				f.waitUntilPromotable(formatHostTarget(standby))
 			}
 		})
+	}
+}
+
+func (f *testFleet) waitUntilUnlisted(name string, count int) {
+	f.Helper()
+	f.waitUntil(fmt.Sprint(count, " standbys named ", name, " are unlisted"), func() bool { return len(f.listUnlisted(name)) == count })
+}
+
+func (f *testFleet) waitForStandbyWarning(expected string) {
+	f.Helper()
+	f.waitUntil("the status warns: "+expected, func() (hasWarning bool) {
+		f.origin.env.Do(func() {
+			hasWarning = slices.ContainsFunc(f.origin.GetStatus(false).Origin.StandbyWarnings, func(warning string) bool { return strings.Contains(warning, expected) })
+		})
+		return hasWarning
+	})
+}
+
+func TestStatusWarnsOfStandbysThatMustNotBePromoted(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	standby := f.startNamedStandby("second", false)
+	f.waitForStandbyWarning(`"second" is in neither url nor unpromotable_standbys`)
+	f.listServers(f.server, standby)
+	f.waitUntilUnlisted("second", 0)
+	f.execute("SELECT pg_create_physical_replication_slot('third')")
+	f.waitForStandbyWarning(`"third" is in neither`)
+	f.withdrawStandby(formatHostTarget(standby))
+	f.waitForStandbyWarning(formatHostTarget(standby) + " streams but is withdrawn")
+}
+
+func TestSendersAreUnlistedOnlyIfTheHostsCannotHaveThem(t *testing.T) {
+	const address = "db-2:5432"
+	primary := serverIdentity{7, 1, 9}
+	buildReport := func(name string, askedLSN pglogrepl.LSN) *hostReport {
+		return &hostReport{probeResult: probeResult{serverIdentity: serverIdentity{7, 1, 11}}, IsStandby: true, ReceiverID: 41, SenderName: name, askedLSN: askedLSN}
+	}
+	silent := &hostReport{probeResult: probeResult{err: errNoReply}, askedLSN: 200}
+	first, second, ended := walSender{50, 1, "a", false, 200}, walSender{50, 2, "a", false, 200}, walSender{40, 3, "a", false, 100}
+	for name, test := range map[string]struct {
+		report        *hostReport
+		lastName      string
+		senders       walSenders
+		expectedCount int
+	}{
+		"host of the name":              {buildReport("a", 200), "a", walSenders{first}, 0},
+		"its abandoned sender":          {buildReport("a", 200), "a", walSenders{ended, first}, 0},
+		"two senders of one start time": {buildReport("a", 200), "a", walSenders{first, second}, 2},
+		"host of another name":          {buildReport("b", 200), "b", walSenders{first}, 1},
+		"its earlier reply":             {buildReport("b", 100), "b", walSenders{first}, 0},
+		"silent host of the name":       {silent, "a", walSenders{first}, 0},
+		"silent host of another name":   {silent, "b", walSenders{first}, 1},
+		"second address of the primary": {&hostReport{probeResult: probeResult{serverIdentity: primary}, askedLSN: 200}, "a", walSenders{first}, 1},
+	} {
+		set := standbySet{hosts: []listedHost{{address: address, senderKey: getSenderKey(test.lastName)}}}
+		listing := &senderListing{FlushedLSN: 200, Senders: test.senders}
+		set.recordSenders(&standbyView{primary: primary, policy: new(standbyPolicy), listing: listing, reports: map[string]*hostReport{address: test.report}, stableLSN: 100})
+		if len(set.unlisted) != test.expectedCount {
+			t.Errorf("%s: the unlisted standbys are %v, expected %d", name, set.unlisted, test.expectedCount)
+		}
+	}
+}
+
+// Forked processes can start in one microsecond.
+func TestSenderOfTheSameStartTimeAcknowledgesForNoOther(t *testing.T) {
+	set := standbySet{unlisted: []unlistedStandby{{name: "a", startUnixMicro: 50, processID: 1}, {name: "a", startUnixMicro: 50, processID: 2}}}
+	progress := set.listUnlistedProgress(&senderListing{Senders: walSenders{{50, 2, "a", false, 200}}})
+	if progress[0].acknowledgedLSN != 0 || progress[1].acknowledgedLSN != 200 || progress[0].target == progress[1].target {
+		t.Errorf("the requirements are %+v, expected the positions 0 and 200 under different names", progress)
+	}
+}
+
+func TestUnlistedConnectionLosesItsRecordOnlyIfItStreamsAndHostsSuffice(t *testing.T) {
+	own, other := walSender{50, 1, "a", false, 200}, walSender{60, 2, "a", false, 200}
+	for name, test := range map[string]struct {
+		senders, cascading walSenders
+		expectedCount      int
+	}{
+		"the host's":         {walSenders{own}, nil, 0},
+		"stalled":            {walSenders{{50, 1, "a", false, 100}}, nil, 1},
+		"replaced":           {walSenders{other}, nil, 1},
+		"beside another":     {walSenders{own, other}, nil, 1},
+		"beside a cascading": {walSenders{own}, walSenders{other}, 1},
+	} {
+		report := &hostReport{
+			probeResult: probeResult{serverIdentity: serverIdentity{7, 1, 11}}, IsStandby: true, CanSeeReceiver: true,
+			ReceiverID: 41, ReceivedTimeline: 1, FlushedLSN: 200, SenderName: "a", Senders: test.cascading, askedLSN: 200,
+		}
+		set, listing := standbySet{unlisted: []unlistedStandby{{name: "a", startUnixMicro: 50, processID: 1}}}, &senderListing{FlushedLSN: 200, Senders: test.senders}
+		set.recordSenders(&standbyView{primary: serverIdentity{7, 1, 9}, policy: new(standbyPolicy), listing: listing, reports: map[string]*hostReport{"db-2:5432": report}, stableLSN: 200})
+		if len(set.unlisted) != test.expectedCount {
+			t.Errorf("%s: the unlisted standbys are %v, expected %d", name, set.unlisted, test.expectedCount)
+		}
 	}
 }

@@ -36,6 +36,8 @@ type Options struct {
 	CountKeys func() uint64
 	// ListStandbysWithoutSlot, unless nil, supplies status.Origin.StandbysWithoutSlot in the same way.
 	ListStandbysWithoutSlot func() []string
+	// ListStandbyWarnings does so for status.Origin.StandbyWarnings.
+	ListStandbyWarnings func() []string
 	// OnDiskStall, unless nil, is called outside the turns, every rowstore.DiskCheckInterval while the disk is stalled. It must not block.
 	OnDiskStall func(cause error)
 }
@@ -60,6 +62,7 @@ type Host struct {
 	export       ExportFunc
 	countKeys    func() uint64
 	listStandbys func() []string
+	listWarnings func() []string
 	// exportMutex is held during an export, and forever after Close.
 	exportMutex sync.Mutex
 	// exportEpoch is the origin's at the start of the last export, or 0. It is used in turns.
@@ -73,6 +76,7 @@ type Host struct {
 // outside the turns, and it closes store if it fails.
 func Start(env rpc.Env, options Options, store *rowstore.Store, backend origin.OutboxStore, export ExportFunc) (_ *Host, err error) {
 	h := &Host{env: env, shard: options.Shard, fs: options.FS, store: store, export: export, countKeys: options.CountKeys, listStandbys: options.ListStandbysWithoutSlot}
+	h.listWarnings = options.ListStandbyWarnings
 	var disk diskMonitor
 	options.CheckDisk = disk.checkDisk
 	if _, isRealTime := env.(*rpc.Loop); isRealTime { // Pebble's timers would make a simulation depend on the machine.
@@ -115,6 +119,9 @@ func (h *Host) GetStatus(needsPlacement bool) status.Process {
 	}
 	if h.listStandbys != nil {
 		process.Origin.StandbysWithoutSlot = h.listStandbys()
+	}
+	if h.listWarnings != nil {
+		process.Origin.StandbyWarnings = h.listWarnings()
 	}
 	for _, count := range report.ReadsPerMS {
 		process.Origin.ReadsLastSecond += count[1]

@@ -27,4 +27,4 @@ Each row is one trial, while the machine's host took 30 to 40% of the cores' tim
   The first failure kept no status, so its cause is inferred.
 - **Cause.** A connection is unlisted after `attributionTimeout`, also if the origin's own stall has delayed the host's reply. Once it has ended, no host can account for it.
 - **Not fixed.** The refusal is on the safe side, and a withdrawal ends it. A longer timeout would also lengthen the time in which a host hides another standby of its name.
-  It is a [known issue](../../../docs/reference/known-issues.md#a-standby-that-is-promoted-just-after-its-start-stays-unlisted), with `TestHostThatIsPromotedBeforeItsFirstReplyLeavesNoUnlistedStandby`.
+  The timeout was later [deleted](../../decisions/postgres-unlisted-standbys.md): a host without a current reply now accounts for a sender, however long that takes.
