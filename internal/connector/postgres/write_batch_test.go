@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -69,6 +68,21 @@ func (f *testFleet) expectStatuses(outcomes []origin.Outcome, exceptions map[int
 		if outcome.Status != expected {
 			f.Fatalf("outcome %d is %+v, expected status %d", index, outcome, expected)
 		}
+	}
+}
+
+// expectRisingVersions checks that the sequenced writes have versions in their own order, also across keys.
+func (f *testFleet) expectRisingVersions(outcomes []origin.Outcome) {
+	f.Helper()
+	var lastVersion keyspace.Version
+	for index, outcome := range outcomes {
+		if outcome.Status != wire.WriteSequenced {
+			continue
+		}
+		if outcome.Version <= lastVersion {
+			f.Fatalf("write %d has version %d, expected one above the %d of an earlier write", index, outcome.Version, lastVersion)
+		}
+		lastVersion = outcome.Version
 	}
 }
 
@@ -152,6 +166,24 @@ func TestBatchesHaveTheResultsOfSingleWrites(t *testing.T) {
 	}
 	if count := f.getBatchedCount(); count < len(writes)/3 {
 		t.Errorf("seed %d: %d writes were batched, expected at least %d", seed, count, len(writes)/3)
+	}
+}
+
+// A batch runs the second write of a row after all first ones, and each family's writes together.
+func TestBatchPublishesItsWritesInTheirOrder(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable, config.PostgresTable{Keys: "product:<id>", Table: "products", Columns: []string{"price"}, Writes: config.WritesUpdate})
+	f.expectValue("price:{1}", "1.00")
+	f.expectValue("product:1", `{"price":1.00}`)
+	// Each write also changes its row's key in the other family.
+	writes := slices.Concat([]origin.Write{
+		{Key: []byte("price:{1}"), Value: []byte("11")}, {Key: []byte("product:1"), Value: []byte(`{"price":12}`)}, {Key: []byte("price:{1}"), Value: []byte("13")},
+		{Key: []byte("price:{2}"), Value: []byte("21")}, {Key: []byte("product:2"), Value: []byte(`{"price":22}`)}, {Key: []byte("product:3"), Value: []byte(`{"price":31}`)},
+	}, buildSets("price:{%d}", 4, minBatchWrites))
+	outcomes := f.applyInGroups(writes, len(writes))
+	f.expectStatuses(outcomes, nil)
+	f.expectRisingVersions(outcomes)
+	for key, value := range map[string]string{"price:{1}": "13.00", "product:1": `{"price":13.00}`, "price:{2}": "22.00", "product:2": `{"price":22.00}`} {
+		f.expectValue(key, value)
 	}
 }
 
@@ -300,17 +332,11 @@ func TestParallelBatchesCommitInTheOrderOfTheirWrites(t *testing.T) {
 		f.awaitExtraConnections()
 		outcomes := f.applyInGroups(writes, len(writes))
 		f.expectStatuses(outcomes, exceptions)
-		lastIndexes, lowestLater := map[string]int{}, keyspace.Version(math.MaxUint64)
-		for index, outcome := range slices.Backward(outcomes) {
-			if _, isKnown := lastIndexes[string(writes[index].Key)]; !isKnown && outcome.Status == wire.WriteSequenced {
+		f.expectRisingVersions(outcomes)
+		lastIndexes := map[string]int{}
+		for index, outcome := range outcomes {
+			if outcome.Status == wire.WriteSequenced {
 				lastIndexes[string(writes[index].Key)] = index
-			}
-			// Only the writes of one transaction may be out of order, and that has at most half of the group.
-			if later := index + len(writes)/2; later < len(writes) && outcomes[later].Version != 0 {
-				lowestLater = min(lowestLater, outcomes[later].Version)
-			}
-			if outcome.Version > lowestLater {
-				t.Fatalf("write %d has version %d, expected one below the %d of a later transaction", index, outcome.Version, lowestLater)
 			}
 		}
 		for key, index := range lastIndexes {

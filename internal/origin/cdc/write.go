@@ -24,7 +24,7 @@ var errReadOnlyConnector = errors.New("this kind of origin takes no writes")
 // Write is one set or delete, from its request until its outcome. The stream shows what it changed, as for any other transaction.
 type Write struct {
 	origin.Write
-	// ID is unique within the session.
+	// ID is unique within the session, and rises in the order of its writes, from 1.
 	ID     uint64
 	Family *Family
 

@@ -1,12 +1,14 @@
 package cdc
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"example.com/lodestar/internal/origin"
 )
 
-// writeBatch is the part of a Transaction that has several writes. Each of its statements is applied, in order, as if it had been committed alone.
+// writeBatch is the part of a Transaction that has several writes. Each of them is applied, in the order of their IDs, as if it had been committed alone.
 // A function that a statement calls, such as that of a constraint, can change other rows, also repeatedly or in a subtransaction.
 type writeBatch struct {
 	// current holds the writes of the last statement by their keys.
@@ -60,16 +62,30 @@ func (t *Transaction) scanWrittenChanges(aborted abortedSet, visit func(origin.W
 	if t.batch == nil {
 		return t.scanChanges(aborted, func(change origin.Write) error { return visit(change, t.FindWrite(change.Key)) })
 	}
-	isFinal := t.findFinalChanges(aborted)
-	for index := range t.changes {
-		if !isFinal[index] {
-			continue
-		}
+	for _, index := range t.orderBatchChanges(t.findFinalChanges(aborted)) {
 		if err := visit(t.changes[index].buildWrite(), t.batch.writes[index]); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// orderBatchChanges returns the indexes of the final changes in the order of their writes, which a batch's statements keep only for each row.
+// A change without a write precedes its key's next change that has one, and otherwise follows all writes.
+func (t *Transaction) orderBatchChanges(isFinal []bool) (indexes []int) {
+	ranks, nextRanks := make([]uint64, len(t.changes)), make(map[string]uint64, len(t.changes))
+	for index := len(t.changes) - 1; index >= 0; index-- {
+		if !isFinal[index] {
+			continue
+		}
+		key := string(t.changes[index].key)
+		if ranks[index] = cmp.Or(nextRanks[key], math.MaxUint64); t.batch.writes[index] != nil {
+			ranks[index] = min(ranks[index], t.batch.writes[index].ID)
+		}
+		nextRanks[key], indexes = ranks[index], append(indexes, index)
+	}
+	slices.SortFunc(indexes, func(first, second int) int { return cmp.Or(cmp.Compare(ranks[first], ranks[second]), first-second) })
+	return indexes
 }
 
 // findFinalChanges returns whether each change of a batch is the last of its key in its statement, of those that were not rolled back.
