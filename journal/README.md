@@ -239,6 +239,7 @@
 | [postgres-error-after-commit.md](defects/postgres/postgres-error-after-commit.md) | An error after a successful COMMIT refused or repeated its writes |
 | [postgres-batch-on-an-empty-table.md](defects/postgres/postgres-batch-on-an-empty-table.md) | A batch into an empty table crashed the origin |
 | [postgres-batch-version-order.md](defects/postgres/postgres-batch-version-order.md) | A batch published its writes out of order |
+| [postgres-batches-fill-lock-table.md](defects/postgres/postgres-batches-fill-lock-table.md) | Batches over many partitioned tables filled PostgreSQL's lock table |
 | [postgres-filter-in-a-first-partition.md](defects/postgres/postgres-filter-in-a-first-partition.md) | A row that left the filter in a table's first partition stayed cached |
 | [postgres-condition-after-a-type-change.md](defects/postgres/postgres-condition-after-a-type-change.md) | A valid conditional write was an error after a change of type |
 | [postgres-default-in-a-batch.md](defects/postgres/postgres-default-in-a-batch.md) | A function in a batch published values that were rolled back, or missed an earlier write |

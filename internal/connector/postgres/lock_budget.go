@@ -20,6 +20,11 @@ func (c *connector) getLockShare(f *mapping.Family) int {
 	return f.Table.LockTableSize / 4 / c.config.CountShards() / cmp.Or(c.config.ReadConnections, config.DefaultReadConnections)
 }
 
+// getBatchLockShare returns how many relations the batches of all write connections may lock at any time.
+func (c *connector) getBatchLockShare(f *mapping.Family) int {
+	return f.Table.LockTableSize / 8 / c.config.CountShards()
+}
+
 // reserveLocks precedes a read that locks at most lockCount relations of f. Its error is a *cdc.QueryError.
 func (c *connector) reserveLocks(ctx context.Context, f *mapping.Family, lockCount int) (release func(), _ error) {
 	if lockCount <= c.getLockShare(f) {

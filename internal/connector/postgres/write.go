@@ -30,8 +30,10 @@ type pendingWrite struct {
 	serverDeadline int64
 	// isBatchable is cleared once a batch has not applied the write.
 	isBatchable bool
-	rowID       string
-	isLocked    bool
+	// batchLockCount is mapping.BatchRules.LockCount.
+	batchLockCount int
+	rowID          string
+	isLocked       bool
 	// hasShortTimeout is set if the write waits for locks for only minLockTimeout.
 	hasShortTimeout bool
 	lockTimeout     time.Duration

@@ -24,6 +24,8 @@ type batchSeries struct {
 	// families holds those of all batches, because the writes of a later one can run before those of an earlier one.
 	families []*mapping.Family
 	rows     map[string]*batchedRow
+	// freeLockCount is how many more relations the batches may lock together.
+	freeLockCount int
 }
 
 // batchedRow counts the writes of a row in the last batch that has any.
@@ -41,6 +43,7 @@ type writeBatch struct {
 	// statements is in the order of their rounds. Those of the shared rows follow the first unsharedCount.
 	statements    []*batchStatement
 	unsharedCount int
+	tableIDs      []uint32
 }
 
 // batchStatement holds writes of one template. Round n has the nth write of each row.
@@ -62,9 +65,9 @@ func (k *statementKey) getRank() int {
 	return k.round
 }
 
-// buildSeries returns up to batchCount batches that start writes, each of minBatchWrites to limit.
-func buildSeries(writes []*pendingWrite, batchCount, limit int) *batchSeries {
-	s := &batchSeries{rows: make(map[string]*batchedRow, min(len(writes), batchCount*limit))}
+// buildSeries returns up to batchCount batches that start writes, each of minBatchWrites to limit. Together they lock at most maxLockCount relations.
+func buildSeries(writes []*pendingWrite, batchCount, limit, maxLockCount int) *batchSeries {
+	s := &batchSeries{rows: make(map[string]*batchedRow, min(len(writes), batchCount*limit)), freeLockCount: maxLockCount}
 	for len(s.batches) < batchCount {
 		batch := s.buildBatch(writes, limit)
 		if batch.acceptedCount < minBatchWrites {
@@ -83,7 +86,7 @@ func (s *batchSeries) buildBatch(writes []*pendingWrite, limit int) *writeBatch 
 		if write.IsRejected() {
 			continue
 		}
-		if !write.isBatchable || !s.addFamily(write.family) {
+		if !write.isBatchable || !s.reserveLocks(b, write) || !s.addFamily(write.family) {
 			break
 		}
 		row := s.rows[write.rowID]
@@ -107,6 +110,18 @@ func (s *batchSeries) buildBatch(writes []*pendingWrite, limit int) *writeBatch 
 	}
 	slices.SortStableFunc(b.statements, func(first, second *batchStatement) int { return cmp.Compare(first.getRank(), second.getRank()) })
 	return b
+}
+
+// reserveLocks returns false if the series would lock too many relations with the table of write in b. Each connection's locks take their own entries.
+func (s *batchSeries) reserveLocks(b *writeBatch, write *pendingWrite) bool {
+	if slices.Contains(b.tableIDs, write.family.Table.ID) {
+		return true
+	}
+	if write.batchLockCount > s.freeLockCount {
+		return false
+	}
+	b.tableIDs, s.freeLockCount = append(b.tableIDs, write.family.Table.ID), s.freeLockCount-write.batchLockCount
+	return true
 }
 
 // addFamily returns false if the series could not tell which writes of family share a row with its others.

@@ -74,7 +74,7 @@ func (g *writeGroup) findSeries(writes []*pendingWrite, batchCount int) *batchSe
 		batchCount = 1 // An error would roll back the others too.
 	}
 	limit := min(g.batchLimit, max((len(writes)+batchCount-1)/batchCount, minParallelWrites))
-	if series := buildSeries(writes, batchCount, limit); len(series.batches) > 0 {
+	if series := buildSeries(writes, batchCount, limit, g.writer.session.getBatchLockShare(writes[0].family)); len(series.batches) > 0 {
 		return series
 	}
 	return nil

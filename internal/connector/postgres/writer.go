@@ -101,7 +101,7 @@ func (w *writer) sendWrites(writes []*pendingWrite) error {
 	return newWriteGroup(w, accepted).run(ctx)
 }
 
-// selectBatchable sets isBatchable. It returns an error only if the connection is unusable.
+// selectBatchable sets isBatchable and batchLockCount. It returns an error only if the connection is unusable.
 func (w *writer) selectBatchable(ctx context.Context, writes []*pendingWrite) error {
 	if len(writes) < minBatchWrites {
 		return nil
@@ -112,7 +112,7 @@ func (w *writer) selectBatchable(ctx context.Context, writes []*pendingWrite) er
 			if err != nil {
 				return write.recordError(err)
 			}
-			write.isBatchable = rules.IsAllowed
+			write.isBatchable, write.batchLockCount = rules.IsAllowed, rules.LockCount
 		}
 	}
 	return nil

@@ -14,7 +14,7 @@ const (
 	typeTextArray = 1009
 	// firstUserObjectID is above the OID of each built-in type.
 	firstUserObjectID = 16384
-	// maxBatchedMembers bounds the partitions of a batch's table, each of which it locks and opens.
+	// maxBatchedMembers bounds the partitions of a batch's table, each of which a statement opens.
 	maxBatchedMembers = 64
 )
 
@@ -35,6 +35,8 @@ const batchRulesFormat = `pg_catalog.json_build_object(
 	UNION ALL SELECT 'pg_catalog.pg_type'::pg_catalog.regclass::pg_catalog.oid, atttypid FROM pg_catalog.pg_attribute WHERE attrelid = '%[2]d') AS source (class_id, id)
 	WHERE EXISTS (SELECT FROM pg_catalog.pg_depend WHERE classid = class_id AND objid = id AND (refclassid = 'pg_catalog.pg_operator'::pg_catalog.regclass
 		OR (SELECT NOT provolatile = 'i' AND NOT prolang = ANY ('{12,13}') FROM pg_catalog.pg_proc WHERE oid = refobjid AND tableoid = refclassid)) OFFSET 0)),
+'lockCount', (WITH locked (id) AS (SELECT pg_catalog.unnest(%[1]s) UNION SELECT confrelid FROM pg_catalog.pg_constraint WHERE conrelid = ANY (%[1]s) AND contype = 'f')
+	SELECT pg_catalog.count(*) FROM (SELECT FROM locked UNION ALL SELECT FROM locked, pg_catalog.pg_index WHERE indrelid = id) AS relations),
 'referencedIDs', ARRAY(SELECT DISTINCT confrelid::bigint FROM pg_catalog.pg_constraint WHERE conrelid = ANY (%[1]s) AND contype = 'f' ORDER BY 1))`
 
 // BatchRules says which writes to a table commute with those of other rows.
@@ -45,6 +47,8 @@ type BatchRules struct {
 	ConstrainedNames []string
 	// HasStatefulDefault is set if the default of a column or its domain uses a user's operator, or a user's function that may read or change other rows. A batch then inserts none.
 	HasStatefulDefault bool
+	// LockCount is the most relations that a batch locks for the table: its partitions, those that its foreign keys reference, and their indexes.
+	LockCount int
 	// ReferencedIDs lists the tables of the foreign keys. Whether an insert succeeds depends on their earlier inserts.
 	ReferencedIDs []uint32
 	// Text is the result of BuildBatchRulesQuery from which these are.
