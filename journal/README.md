@@ -252,6 +252,7 @@
 | [postgres-gap-recovery-scope.md](defects/postgres/postgres-gap-recovery-scope.md) | Recovery from a gap waited for unrelated tables |
 | [postgres-identity-index-conflicts.md](defects/postgres/postgres-identity-index-conflicts.md) | The set-up's unique index failed the application's upserts |
 | [postgres-identity-override.md](defects/postgres/postgres-identity-override.md) | SET overrode GENERATED ALWAYS |
+| [postgres-incomplete-write-request.md](defects/postgres/postgres-incomplete-write-request.md) | A write that was cut off kept its rows locked |
 | [postgres-inlined-functions.md](defects/postgres/postgres-inlined-functions.md) | A SQL function in a constraint or an index failed every miss |
 | [postgres-invisible-commits-deadlock.md](defects/postgres/postgres-invisible-commits-deadlock.md) | Commits that waited for a standby deadlocked the origin |
 | [postgres-json-default.md](defects/postgres/postgres-json-default.md) | A column default stopped every family |

@@ -117,11 +117,15 @@ func restoreSettings(ctx context.Context, conn *pgconn.PgConn, settings map[stri
 
 // disableTransactionTimeout is not in sessionSettings, because a server rejects a parameter that it lacks.
 func disableTransactionTimeout(ctx context.Context, conn *pgconn.PgConn) error {
-	const firstVersion = 17
-	if getMajorVersion(conn) < firstVersion {
+	if !hasTransactionTimeout(conn) {
 		return nil
 	}
 	return conn.Exec(ctx, "SET transaction_timeout = 0").Close()
+}
+
+func hasTransactionTimeout(conn *pgconn.PgConn) bool {
+	const firstVersion = 17
+	return getMajorVersion(conn) >= firstVersion
 }
 
 // connect opens a connection to serverURL, after each of adjustments has changed its options.

@@ -82,6 +82,12 @@ func (c *writeConnection) configureBackend(s *session) (err error) {
 	if c.standbyCommitMode != "remote_apply" {
 		c.standbyCommitMode = "on"
 	}
+	// The server stops this timeout before a commit's wait for a synchronous standby.
+	if hasTransactionTimeout(c.conn) {
+		if _, err := queryText(s.ctx, c.conn, fmt.Sprint("SET transaction_timeout = ", groupTimeout.Milliseconds())); err != nil {
+			return err
+		}
+	}
 	// Without standbys, the marker that follows flushes a whole group of writes.
 	_, err = queryText(s.ctx, c.conn, "SET synchronous_commit = off")
 	return err

@@ -20,7 +20,19 @@ import (
 	"example.com/lodestar/internal/origin/cdc"
 )
 
-var writeSettings = map[string]string{"lock_timeout": fmt.Sprint(lockTimeout.Milliseconds()), "statement_timeout": "2s"}
+const (
+	// groupTimeout is when the origin abandons a group of writes that waits for no standby. The server then ends
+	// its transaction too, because no other timeout covers a backend that awaits the rest of a request.
+	groupTimeout = statementTimeout + groupLockTimeout
+	// The server closes a connection whose peer has answered none of keepaliveCount probes, which takes groupTimeout.
+	keepaliveCount   = 3
+	keepaliveSeconds = int(groupTimeout/time.Second) / (1 + keepaliveCount)
+)
+
+var writeSettings = map[string]string{
+	"lock_timeout": fmt.Sprint(lockTimeout.Milliseconds()), "statement_timeout": "2s", "tcp_user_timeout": fmt.Sprint(groupTimeout.Milliseconds()),
+	"tcp_keepalives_idle": fmt.Sprint(keepaliveSeconds), "tcp_keepalives_interval": fmt.Sprint(keepaliveSeconds), "tcp_keepalives_count": fmt.Sprint(keepaliveCount),
+}
 
 var errSlowWrites = fmt.Errorf("earlier writes took over %v; each conditional write, and each SET of a table with a statement trigger or rule, needs two round trips to PostgreSQL", groupLockTimeout)
 
@@ -76,7 +88,7 @@ func (w *writer) sendWrites(writes []*pendingWrite) error {
 	for _, extra := range w.extraConnections {
 		processIDs = append(processIDs, extra.conn.PID())
 	}
-	defer time.AfterFunc(statementTimeout+groupLockTimeout, func() { w.cancelUnlessReplicating(ctx, processIDs, cancel) }).Stop()
+	defer time.AfterFunc(groupTimeout, func() { w.cancelUnlessReplicating(ctx, processIDs, cancel) }).Stop()
 	if err := w.terminateEarlierWriters(ctx); err != nil || !w.isExclusive {
 		for _, write := range writes {
 			write.Reject(wire.WriteRefused, errEarlierWriter)
