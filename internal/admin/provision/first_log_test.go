@@ -139,6 +139,10 @@ func TestOriginHandsOutOnePlanUntilItsCommit(t *testing.T) {
 		if repeated, err := held.applyStep(t.Context(), &step{Kind: stepPrepare}); err != nil || repeated != plan || plan.LogID == testPlan.LogID {
 			t.Fatalf("the plans after %d writes are %+v and %+v (%v), expected one with another log ID than the stored", writeCount, plan, repeated, err)
 		}
+		expected := testPlan
+		if expected.LogID = plan.LogID; plan != expected {
+			t.Fatalf("plan = %+v after %d writes, expected %+v", plan, writeCount, expected)
+		}
 		if reason, err := new(OriginParticipant).FindHoldReason(process); reason == nil || err != nil {
 			t.Fatalf("the prepared origin would serve (%v)", err)
 		}
