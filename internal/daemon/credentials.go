@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -43,6 +44,7 @@ type Credentials struct {
 	loadedDigest xxh3.Uint128
 	// validCredentials is the last valid content of auth.FileName.
 	validCredentials []auth.Credential
+	validInfo        os.FileInfo
 	// invalidLoadCount is the number of loads of auth.FileName that have failed since then.
 	invalidLoadCount int
 }
@@ -113,7 +115,7 @@ func (c *Credentials) loadFiles(digest xxh3.Uint128) error {
 		identity.ClientServer.VerifyConnection = c.checkServerName
 		c.identity.Store(identity)
 	}
-	err := errors.Join(identityError, c.loadCredentialFile())
+	err := errors.Join(identityError, c.loadCredentialFile(os.ReadFile))
 	if c.loadedDigest = digest; err != nil {
 		c.loadedDigest = xxh3.Uint128{}
 	}
@@ -122,11 +124,17 @@ func (c *Credentials) loadFiles(digest xxh3.Uint128) error {
 
 // loadCredentialFile applies a valid file. Any other grants nothing new, and after maxCopyDuration it
 // revokes the credentials whose digests are absent from its text. A missing or unreadable file has no text.
-func (c *Credentials) loadCredentialFile() error {
+// A process that merely lacks a descriptor keeps the credentials of an unchanged file.
+func (c *Credentials) loadCredentialFile(readFile func(path string) ([]byte, error)) error {
 	path := filepath.Join(c.directory, auth.FileName)
-	content, err := os.ReadFile(path)
+	info, _ := os.Stat(path) // It needs no descriptor, and readFile reports any error.
+	content, err := readFile(path)
+	if (errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)) && isSameContent(info, c.validInfo) {
+		return err
+	}
 	if err == nil {
 		if err = c.applyCredentials(content); err == nil {
+			c.validInfo = info
 			return nil
 		}
 		err = fmt.Errorf("%s: %w", path, err)
@@ -137,6 +145,11 @@ func (c *Credentials) loadCredentialFile() error {
 		}))
 	}
 	return err
+}
+
+// isSameContent reports whether both describe one file without a write between them. Either may be nil.
+func isSameContent(first, second os.FileInfo) bool {
+	return os.SameFile(first, second) && first.Size() == second.Size() && first.ModTime().Equal(second.ModTime())
 }
 
 // applyCredentials changes nothing if content is invalid.

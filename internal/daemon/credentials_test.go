@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -75,4 +76,26 @@ func TestInvalidFileRevokesOnlyRemovedCredentials(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestExhaustedDescriptorsRevokeOnlyAfterAChange(t *testing.T) {
+	c := &Credentials{Authenticator: auth.NewAuthenticator(auth.AccessNone), directory: t.TempDir()}
+	path := filepath.Join(c.directory, auth.FileName)
+	content, err := auth.EncodeCredentials([]auth.Credential{auth.NewCredential("a", auth.AccessWrite, "secret")})
+	if err := errors.Join(err, os.WriteFile(path, content, 0o600), c.loadCredentialFile(os.ReadFile)); err != nil {
+		t.Fatal(err)
+	}
+	for _, expected := range []auth.Access{auth.AccessWrite, auth.AccessNone} {
+		for range 2 * maxCopyDuration / reloadInterval {
+			if err := c.loadCredentialFile(func(string) ([]byte, error) { return nil, &os.PathError{Err: syscall.EMFILE} }); !errors.Is(err, syscall.EMFILE) {
+				t.Fatalf("loadCredentialFile = %v, expected EMFILE", err)
+			}
+		}
+		if access := c.Authenticator.GetGrant("", "secret").GetAccess(); access != expected {
+			t.Fatalf("access is %v, expected %v", access, expected)
+		}
+		if err := os.WriteFile(path, []byte("{}"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
 }
