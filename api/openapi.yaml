@@ -40,7 +40,7 @@ paths:
           description: The value.
           headers: &readHeaders
             Lodestar-Version: &version { required: true, schema: { $ref: "#/components/schemas/Version" } }
-            Lodestar-Node: &node { description: "The identity, NAME@HOST:RPC_PORT, under which versions never fall.", schema: { type: string } }
+            Lodestar-Node: &node { description: "The identity, NAME@HOST:RPC_PORT#INSTANCE, under which versions never fall.", schema: { type: string } }
             ETag: { required: true, description: An opaque tag of the version and the value., schema: { type: string, pattern: '^"[^"]+"$' } }
             Lodestar-State: { required: true, schema: { $ref: "#/components/schemas/State" } }
             Lodestar-Source: { required: true, schema: { $ref: "#/components/schemas/Source" } }

@@ -29,7 +29,7 @@ type Result struct {
 	Value []byte
 	// Version rises with each write of the key. It is 0 for a key that was never written, until its family has a gap.
 	Version uint64
-	// Node is the identity of the cache node or gateway that answered: NAME@HOST:RPC_PORT.
+	// Node is the identity of the cache node or gateway that answered: NAME@HOST:RPC_PORT#INSTANCE.
 	// A key's version never falls under one identity. It is empty if the near cache answered.
 	Node   string
 	Exists bool

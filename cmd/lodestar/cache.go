@@ -60,6 +60,8 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	instanceID, unlockInstance := lockInstance(ctx, member)
+	defer unlockInstance()
 	logResources(process, memoryBytes)
 	var heapBytes atomic.Int64
 	heapBytes.Store(plan.HeapBytes)
@@ -91,7 +93,7 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	server := newKeyServer(ctx, process, &c.keyServerFlags)
 	process.Loop.Do(func() {
 		options := makeCacheOptions(process, member, plan)
-		options.DirectoryLock = lock
+		options.DirectoryLock, options.InstanceID = lock, instanceID
 		options.OnHeapGrowth = func(addedBytes int64) { heapBytes.Add(addedBytes) }
 		options.OnFatal, options.OpenClientPort = server.handleFatalError, server.openClientPort
 		inheritMemory(&options)

@@ -58,6 +58,8 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	instanceID, unlockInstance := lockInstance(ctx, member)
+	defer unlockInstance()
 	logResources(process, memoryBytes)
 	defer heaplimit.Enforce(func() int64 { return plan.HeapBytes }, heaplimit.MaxExcessBytes, nil, func(excessBytes int64) {
 		process.Logger.Warn("the live heap needs more than its share of gateway.memory", "share_bytes", plan.HeapBytes, "excess_bytes", excessBytes)
@@ -74,7 +76,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 
 	server, shedder := newKeyServer(ctx, process, &c.keyServerFlags), new(flow.Shedder)
 	proxyOptions := gateway.ProxyOptions{
-		Member: member, Memory: plan, RequestTimeout: fleet.Cache.RequestTimeout.Duration, MaxStaleByFamily: fleet.GetMaxStaleByFamily(),
+		Member: member, InstanceID: instanceID, Memory: plan, RequestTimeout: fleet.Cache.RequestTimeout.Duration, MaxStaleByFamily: fleet.GetMaxStaleByFamily(),
 		Registerer: process.Registry, Traffic: process.Traffic,
 	}
 	proxyOptions.SetDriver(driver)

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"runtime"
 	"runtime/debug"
@@ -72,6 +74,13 @@ func (c *keyServerFlags) startProcess(fleet *config.Fleet, role pki.Role, member
 	return daemon.Start(c.Options, fleet, config.Process{
 		Name: c.Name, Role: role, Region: c.Region, Host: c.Host, HTTPAddr: member.HTTPAddr, RPCAddr: member.RPCAddr, Shard: fleet.GetShard(),
 	})
+}
+
+// lockInstance returns the same ID at each start in one network namespace, until the machine reboots. An equal address
+// does not show that the former process has ended, but the lock does. A process without the lock gets an ID of its own.
+func lockInstance(ctx context.Context, member wire.Member) (_ wire.InstanceID, unlock func()) {
+	lockID, unlock := lockAddress(ctx, member.RPCAddr)
+	return wire.InstanceID(cmp.Or(lockID, rand.Uint64()|1)), unlock
 }
 
 func logResources(process *daemon.Process, memoryBytes int64) {

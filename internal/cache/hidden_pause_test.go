@@ -1,12 +1,14 @@
 package cache
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/lodestar/internal/frontend"
+	"example.com/lodestar/internal/verify/knownissue"
 	"example.com/lodestar/internal/verify/testsize"
 )
 
@@ -103,7 +105,13 @@ func TestPauseHiddenFromAllClocksKeepsTheProofUntilItExpires(t *testing.T) {
 	owner.process.StepClock(-pauseDuration)
 	owner.process.DelayTimers(pauseDuration)
 	owner.process.Resume()
-	owner.get(priceKey).expectValue(1, false)
+	read := owner.get(priceKey)
+	var symptom error
+	if result := read.wait(); result.Status == frontend.StatusOK && result.Version < 2 {
+		symptom = fmt.Errorf("version is %d, %v after version 2", result.Version, pauseDuration)
+	}
+	knownissue.ExpectFailure(t, symptom)
+	read.expectValue(1, false)
 	strict := owner.getPriceStrictly()
 	f.run(1900 * time.Millisecond)
 	strict.expectNotReplaced()

@@ -143,7 +143,7 @@ func (n *Node) GetPlacement() *placement.Map { return n.membership.GetPlacement(
 func (n *Node) GetMember() wire.Member { return n.options.Member }
 
 // GetIdentity implements frontend.Node.
-func (n *Node) GetIdentity() string { return n.options.Member.GetQualifiedName() }
+func (n *Node) GetIdentity() string { return n.options.Member.FormatIdentity(n.options.InstanceID) }
 
 // IsReady implements frontend.Node.
 func (n *Node) IsReady() bool { return n.isReady.Load() }

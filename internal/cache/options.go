@@ -47,6 +47,8 @@ type Options struct {
 
 	FS            vfs.FS
 	DataDirectory string
+	// InstanceID completes the node's identity.
+	InstanceID wire.InstanceID
 	// DirectoryLock is the zero value unless the process has locked DataDirectory.
 	DirectoryLock wire.DirectoryLock
 	// SharesMemory puts the store in shared memory, for DetachMemory.

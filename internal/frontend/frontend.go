@@ -30,7 +30,7 @@ type Node interface {
 	GetPlacement() *placement.Map
 	// GetMember describes this node.
 	GetMember() wire.Member
-	// GetIdentity returns NAME@HOST:RPC_PORT, under which versions never fall (I5). It never changes.
+	// GetIdentity returns the result of wire.Member.FormatIdentity, under which versions never fall (I5). It never changes.
 	GetIdentity() string
 	// IsReady reports whether the node has a recent head, a map and connections
 	// to its peers, and has finished loading its disk.

@@ -26,7 +26,8 @@ type Dispatcher interface {
 
 // ProxyOptions configure what a Gateway and a Sidecar have in common.
 type ProxyOptions struct {
-	Member wire.Member
+	Member     wire.Member
+	InstanceID wire.InstanceID
 	// Dispatchers are those of the router. SelectDispatcher returns the index of one for new reads, in any goroutine.
 	Dispatchers      []Dispatcher
 	SelectDispatcher func() int
@@ -162,11 +163,10 @@ func (p *proxy) ReadLocalWithEvidence(receivedAt clock.Instant, keys [][]byte, r
 	return p.ReadLocal(receivedAt, keys, results)
 }
 
-// GetMember implements frontend.Node. The name includes the address that the process holds
-// until it has stopped answering, so no two processes answer under one name (I5).
+// GetMember implements frontend.Node. No lease makes a gateway's name unique, so the directory lists it with its address.
 func (p *proxy) GetMember() wire.Member {
 	member := p.options.Member
-	member.Name = p.GetIdentity()
+	member.Name = member.GetQualifiedName()
 	return member
 }
 
@@ -185,7 +185,7 @@ func (p *proxy) GetStatistics() frontend.Statistics {
 }
 
 // GetIdentity implements frontend.Node.
-func (p *proxy) GetIdentity() string { return p.options.Member.GetQualifiedName() }
+func (p *proxy) GetIdentity() string { return p.options.Member.FormatIdentity(p.options.InstanceID) }
 
 // GetPlacement implements frontend.Node. A proxy belongs to no shard.
 func (p *proxy) GetPlacement() *placement.Map { return nil }

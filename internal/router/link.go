@@ -85,7 +85,7 @@ type link struct {
 	// shard and region are nil unless the role is roleNode.
 	shard  *shard
 	region *region
-	// peer is the member in the latest Hello.
+	// peer is the member in the latest Hello, without the instance ID that its connection reports.
 	peer       *wire.Member
 	connection *Connection
 	routing.Link
@@ -147,12 +147,14 @@ func (m *monitor) requiresName(l *link) bool {
 }
 
 func (m *monitor) handleHello(l *link, hello *native.Hello) error {
-	if m.requiresName(l) && hello.Member.Name != l.member.Name && hello.Member.Name != l.member.GetQualifiedName() {
+	listed := hello.Member
+	listed.Name = wire.TrimInstanceID(listed.Name)
+	if m.requiresName(l) && listed.Name != l.member.Name && listed.Name != l.member.GetQualifiedName() {
 		return fmt.Errorf("the process at %s is %q, expected %q", l.member.RESPAddr, hello.Member.Name, l.member.Name)
 	}
-	l.peer, l.connectError, l.servesOtherShard = &hello.Member, nil, false
+	l.peer, l.connectError, l.servesOtherShard = &listed, nil, false
 	l.setStatus(hello.Status)
-	l.connection.peer, l.connection.openedAt = l.peer, m.now
+	l.connection.peer, l.connection.openedAt = &hello.Member, m.now
 	if l.duty == dutyRotating {
 		l.duty = dutyActive
 	}

@@ -47,7 +47,7 @@ type Member struct {
 type Process struct {
 	FormatVersion int `json:"format_version"`
 	Member
-	// Identity is NAME@HOST:RPC_PORT, as in the replies of a cache node or gateway. Other roles have none.
+	// Identity is NAME@HOST:RPC_PORT#INSTANCE, as in the replies of a cache node or gateway. Other roles have none.
 	Identity string `json:"identity,omitempty"`
 	State    State  `json:"state"`
 	Reason   string `json:"reason,omitempty"`

@@ -122,6 +122,44 @@ func TestDefaultValues(t *testing.T) {
 			t.Errorf("the error is %v, expected a refusal", err)
 		}
 	})
+
+	t.Run("a pod that is deleted by force passes on no identity", func(t *testing.T) {
+		for _, role := range []pki.Role{pki.RoleCache, pki.RoleGateway} {
+			pod, address := fmt.Sprintf("lodestar-%s-0", role), r.listNodes(role, 1)[0].Addr
+			formerIdentity := r.fetchIdentity(t, address)
+			// The socket keeps the pod's network namespace in use, as a process that still runs does.
+			socket, err := cluster.DialInPod(r.namespace, pod, r.getRoleField(t, ".status.podIP")[pod]+":7400")
+			requireSuccess(t, err)
+			t.Cleanup(func() { _ = socket.Close() })
+			formerUID := r.getRoleField(t, ".metadata.uid")[pod]
+			r.runKubectl(t, "delete", "pod", pod, "--force", "--grace-period=0")
+			waitUntil(t, func(context.Context) error {
+				if uid := r.getRoleField(t, ".metadata.uid")[pod]; uid == "" || uid == formerUID {
+					return fmt.Errorf("the UID of %s is %q, expected a new one", pod, uid)
+				}
+				return nil
+			})
+			r.waitForPods(t, podNames...)
+			if identity := r.fetchIdentity(t, address); identity == formerIdentity {
+				t.Errorf("the identity is %s in both pods, expected two", identity)
+			}
+		}
+	})
+}
+
+func (r *release) fetchIdentity(t *testing.T, address string) (identity string) {
+	options := r.connectAsUser(t, "app").Options()
+	client := redis.NewClient(&redis.Options{Addr: address, Password: options.Password, Dialer: options.Dialer})
+	defer client.Close()
+	waitUntil(t, func(ctx context.Context) error {
+		info, err := client.Info(ctx).Result()
+		_, field, isFound := strings.Cut(info, "\nnode:")
+		if identity, _, _ = strings.Cut(field, "\r"); !isFound {
+			return fmt.Errorf("INFO at %s is %q (%w), expected the field node", address, info, err)
+		}
+		return nil
+	})
+	return identity
 }
 
 func (r *release) evictPod(t *testing.T, name string) error {

@@ -78,5 +78,5 @@ func (l *EarlierLeases) Code(c *Codec) {
 // GetHolder returns m's name and address.
 func (m Member) GetHolder() NameHolder { return NameHolder{Name: m.Name, RPCAddr: m.RPCAddr} }
 
-// GetQualifiedName returns m's identity, which no process at another address has.
+// GetQualifiedName returns NAME@HOST:RPC_PORT. A host can move to another machine, so two processes may share it; see FormatIdentity.
 func (m Member) GetQualifiedName() string { return m.Name + "@" + m.RPCAddr }

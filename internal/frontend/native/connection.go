@@ -116,7 +116,9 @@ func (c *connection) advancePhase(now time.Time) error {
 		c.idleMemory.Overdraw(connectionBytes)
 		c.phase, c.receivedAt, c.writtenAt = phaseOpen, c.server.ReadClock(), now
 		member := c.server.node.GetMember()
-		member.Name = c.server.node.GetIdentity()
+		if member.Name = c.server.node.GetIdentity(); c.output.version < Version5 {
+			member.Name = wire.TrimInstanceID(member.Name) // Such a client refuses a name that is not in its map.
+		}
 		c.sentStatus = c.getStatus(now)
 		var frames []byte
 		if c.output.version >= Version3 {

@@ -27,7 +27,7 @@ const (
 	Version3
 	// Version4 has the same frames. A gateway that accepts it honours floors and gives evidence, as a node does.
 	Version4
-	// Version5 adds conditional writes, and reads of a list with its children.
+	// Version5 adds conditional writes, reads of a list with its children, and the instance ID in the name of a Hello.
 	Version5
 	LatestVersion = Version5
 )

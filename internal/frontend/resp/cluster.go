@@ -33,8 +33,9 @@ type slotRange struct {
 	node        *clusterNode
 }
 
+// getNodeID omits the instance ID, which other nodes do not know. Clients compare the slot maps of several nodes.
 func getNodeID(identity string) string {
-	digest := sha256.Sum256([]byte(identity))
+	digest := sha256.Sum256([]byte(wire.TrimInstanceID(identity)))
 	return hex.EncodeToString(digest[:20])
 }
 

@@ -65,7 +65,7 @@ func startRegion(t *testing.T) [2]*fixture {
 		f.node.SetPlacement(placementMap)
 	}
 	for _, f := range fixtures {
-		f.node.SetIdentity(f.node.GetMember().GetQualifiedName())
+		f.node.SetIdentity(f.node.GetMember().FormatIdentity(1))
 	}
 	return fixtures
 }
@@ -95,7 +95,7 @@ func TestMovedNodeDoesNotShareItsFormerHoldersID(t *testing.T) {
 	fixtures := startRegion(t)
 	moved, next := fixtures[0].node.GetMember(), *fixtures[0].node.GetPlacement()
 	next.FormerHolders = []placement.FormerHolder{{Name: moved.Name, RPCAddr: "former:1", Epoch: next.Epoch}}
-	ids := [2]string{getNodeID(moved.GetQualifiedName()), getNodeID(fixtures[1].node.GetIdentity())}
+	ids := [2]string{getNodeID(moved.GetQualifiedName()), getNodeID(fixtures[1].node.GetMember().GetQualifiedName())}
 	for index, f := range fixtures {
 		f.node.SetPlacement(&next)
 		client := f.connect()

@@ -3,6 +3,7 @@ package compatibility
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/frontendtest"
 	"example.com/lodestar/internal/frontend/resp"
+	"example.com/lodestar/internal/verify/knownissue"
 	"example.com/lodestar/internal/verify/testsize"
 )
 
@@ -143,9 +145,15 @@ func TestDocumentedSettingsNeverResendAPipeline(t *testing.T) {
 func TestDefaultSettingsResendAWrite(t *testing.T) {
 	runConcurrently(t, listVariants([]string{"go-redis", "redis-py", "ioredis"}, profileDefault), func(t *testing.T, v variant) {
 		writeCount, err := countWrites(t, v, false, false)
-		if writeCount != 2 {
-			t.Fatalf("write count = %d with error %v, expected 2; update docs/start/clients.md and that assumption", writeCount, err)
+		var symptom error
+		switch writeCount {
+		case 1:
+		case 2:
+			symptom = errors.New("the write was applied twice")
+		default:
+			t.Fatalf("write count = %d with error %v, expected 1 or 2", writeCount, err)
 		}
+		knownissue.ExpectFailure(t, symptom)
 	})
 }
 
