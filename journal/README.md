@@ -67,6 +67,7 @@
 | [placement.md](decisions/placement.md) | Assigning and moving partitions |
 | [node-names.md](decisions/node-names.md) | The lease that keeps two processes from answering under one name |
 | [node-identity.md](decisions/node-identity.md) | One identity in every reply, which never changes |
+| [impossible-guarantees.md](decisions/impossible-guarantees.md) | Why no design prevents a resent write, a hidden pause, or falling versions under one name |
 | [returning-region.md](decisions/returning-region.md) | A region that returns under other names or addresses |
 | [reply-order.md](decisions/reply-order.md) | Monotonic replies on a pipelined connection |
 | [client.md](decisions/client.md) | The Go client's protocol, routes and batching |
@@ -150,6 +151,7 @@
 | [starved-owner-fails-reads.md](defects/cache/starved-owner-fails-reads.md) | A restarting node that was short of CPU failed other nodes' reads |
 | [strict-reads-keep-old-fill.md](defects/cache/strict-reads-keep-old-fill.md) | Overlapping STRICT reads kept reading the origin |
 | [truncate-during-rolling-upgrade.md](defects/cache/truncate-during-rolling-upgrade.md) | Rows that were truncated during a rolling upgrade returned |
+| [versions-fell-under-a-moved-host.md](defects/cache/versions-fell-under-a-moved-host.md) | Versions fell under a DNS name that had moved |
 | [versions-fell-under-a-moved-name.md](defects/cache/versions-fell-under-a-moved-name.md) | Versions fell under a name that had moved |
 | [write-hold-outlasts-restart.md](defects/cache/write-hold-outlasts-restart.md) | The hold outlasted the origin's restart |
 | [written-key-starves-with-slow-origin.md](defects/cache/written-key-starves-with-slow-origin.md) | A constantly written key starved with a slow origin |

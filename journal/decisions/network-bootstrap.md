@@ -68,4 +68,4 @@ The four falling versions were two identities' replies under one name in the his
 **With 774188c.** Six pairs swapped addresses under 6,000 reads/s and 400 writes/s, with 4 of 10 processes on that build. Every promise held, but the leader's link for `log-0` stayed on the old `log-2`, which drops another member's messages and keeps the connection.
 `log-0` had no leader from then on. An old listener does not say who it is, so the dialer cannot tell.
 
-**Not solved.** Two live processes with one name and one DNS name still [share an identity](node-identity.md).
+Two live processes with one name and one DNS name have [two identities](node-identity.md#a-host-that-moves).
