@@ -261,6 +261,7 @@
 | [postgres-lock-table.md](defects/postgres/postgres-lock-table.md) | A few misses filled PostgreSQL's lock table |
 | [postgres-lock-waits-add-up.md](defects/postgres/postgres-lock-waits-add-up.md) | Lock waits added up and failed other tables' writes |
 | [postgres-locked-catalog-row.md](defects/postgres/postgres-locked-catalog-row.md) | A former lock of a catalog row refused a family |
+| [postgres-oversized-list.md](defects/postgres/postgres-oversized-list.md) | One reader of an oversized list got other keys' misses refused |
 | [postgres-locked-partition.md](defects/postgres/postgres-locked-partition.md) | A lock on one partition failed other tables' writes |
 | [postgres-login-trigger.md](defects/postgres/postgres-login-trigger.md) | A login trigger changed the text of values |
 | [postgres-login-with-another-role.md](defects/postgres/postgres-login-with-another-role.md) | A login with another role could not see its own backends |

@@ -2,10 +2,12 @@ package postgres
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
@@ -13,6 +15,7 @@ import (
 	"example.com/lodestar/internal/connector/postgres/postgrestest"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/host"
 	"example.com/lodestar/internal/status"
 )
@@ -210,4 +213,45 @@ func TestListsOfEveryTableShapeStayWithinTheirPermits(t *testing.T) {
 			}
 		}
 	}
+}
+
+// awaitOversizedList returns once the origin reports key as too large at the cost of one permit.
+func (f *testFleet) awaitOversizedList(key string) {
+	f.Helper()
+	f.waitUntil("the origin remembers that "+key+" is too large", func() bool {
+		result := f.backend.ReadRows([][]byte{[]byte(key)}, skipReservation)[0]
+		return errors.Is(result.Err, cdc.ErrListTooLarge) && result.RowCount == 1
+	})
+}
+
+func TestOversizedListIsReadOnceForEachVersion(t *testing.T) {
+	f := startFleet(t, variantsSchema+"; INSERT INTO variant (id, product_id) SELECT generate_series(100, 200), 3", variantsList)
+	f.awaitOversizedList("variants:{3}")
+	queriedCount := f.getQueriedKeyCount()
+	time.Sleep(1100 * time.Millisecond) // Only the error of a list with rows outside its filter expires.
+	if f.expectInvalidKey("variants:{3}", "more than 100 rows"); f.getQueriedKeyCount() != queriedCount {
+		t.Errorf("a later read queried %v rows, expected 0", f.getQueriedKeyCount()-queriedCount)
+	}
+	// Without a marker, the origin hears of the delete only during the read.
+	resume := f.pauseBackend("backend_type = 'walsender'")
+	f.execute("DELETE FROM variant WHERE id = 100")
+	results := make(chan origin.ReadResult)
+	go func() { results <- f.backend.ReadRows([][]byte{[]byte("variants:{3}")}, skipReservation)[0] }()
+	time.Sleep(100 * time.Millisecond) // A read that starts later passes too.
+	resume()
+	if result := <-results; errors.Is(result.Err, cdc.ErrListTooLarge) {
+		t.Errorf("the read after a delete has the error %v, expected the list or a refusal", result.Err)
+	}
+	f.expectValue("variants:{3}", f.execute(`SELECT '[' || string_agg('"variant:{' || id || '}"', ',' ORDER BY id) || ']' FROM variant WHERE product_id = 3`))
+}
+
+// The delete of a row outside the filter has no record.
+func TestErrorOfAListWithTooManyRowsOutsideItsFilterExpires(t *testing.T) {
+	live := config.PostgresTable{Keys: "live:{<product_id>}", Table: "variant", List: "variant:{<id>}", Where: "price > 0", MaxRows: 4}
+	f := startFleet(t, variantsSchema+"; ALTER TABLE variant REPLICA IDENTITY FULL; INSERT INTO variant SELECT generate_series(100, 109), 2, 'a', 0", live)
+	f.awaitOversizedList("live:{2}")
+	f.execute("DELETE FROM variant WHERE price = 0")
+	f.waitUntil("the list is readable", func() bool {
+		return string(f.backend.ReadRows([][]byte{[]byte("live:{2}")}, skipReservation)[0].Row.Value) == formatVariants(20)
+	})
 }

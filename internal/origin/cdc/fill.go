@@ -31,6 +31,7 @@ type filler struct {
 	history   *History
 	sessions  *sessionRunner
 	watches   *keyWatches
+	oversized oversizedLists
 }
 
 // ReadRows implements origin.ExternalBackend.
@@ -85,6 +86,8 @@ func (r *filler) completeFills(s *session, fills []*fill) (unversioned []*fill) 
 	_, evidenceErr := s.awaitProgress(keys...)
 	for _, f := range fills {
 		switch {
+		case errors.Is(f.query.err, ErrListTooLarge):
+			f.result.Err = r.completeOversizedList(f, evidenceErr)
 		case f.query.err != nil:
 			f.result.Err = f.query.err
 		case evidenceErr != nil:
@@ -112,7 +115,9 @@ func (r *filler) prepareFill(f *fill, families Families) (needsQuery bool, err e
 		return false, err
 	}
 	row, err := r.history.readChangedRow(f.query.family, f.key)
-	f.queriedIndex = row.Index
+	if f.queriedIndex = row.Index; err == nil && f.query.family.isList() {
+		err = r.oversized.findError(f, families, r.scheduler.Now())
+	}
 	return err == nil && (row.Kind == 0 || row.Kind == keyspace.KindInvalidated || r.history.store.MayDropValue(&row)), err
 }
 

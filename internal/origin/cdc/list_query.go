@@ -136,6 +136,7 @@ func (r *queryRunner) queryLists(reader Reader, reads []*keyRead, rowLimit int, 
 	for index, list := range decided {
 		read := reads[index]
 		state, err := list.buildState(limits)
+		read.hasOversizedValue = err != nil && (len(list.elements) == list.rowCount || list.rowCount <= limits.MaxRowCount)
 		if read.err, read.snapshot = err, snapshot; err == nil {
 			read.err = read.reserve(state.Value)
 		}

@@ -33,7 +33,9 @@ type keyRead struct {
 	snapshot Snapshot
 	// rowCount is the number of permits that the queries of a list have used.
 	rowCount int
-	err      error
+	// hasOversizedValue is set if a list's elements alone exceed its limits.
+	hasOversizedValue bool
+	err               error
 }
 
 func failReads(reads []*keyRead, cause error) {
