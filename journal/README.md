@@ -274,6 +274,7 @@
 | [postgres-early-join.md](defects/postgres/postgres-early-join.md) | A standby was shown as promotable before it had the acknowledged writes |
 | [postgres-value-of-a-former-primary.md](defects/postgres/postgres-value-of-a-former-primary.md) | A value that only a former primary had was served as fresh |
 | [postgres-failover-during-slot-creation.md](defects/postgres/postgres-failover-during-slot-creation.md) | The origin missed a failover while it created its slot |
+| [postgres-list-index-with-quoted-identifiers.md](defects/postgres/postgres-list-index-with-quoted-identifiers.md) | A list with a text parent found no index under `quote_all_identifiers` |
 | [postgres-promotion-to-an-earlier-timeline.md](defects/postgres/postgres-promotion-to-an-earlier-timeline.md) | A standby that was promoted to an earlier timeline counted as a former primary |
 | [postgres-report-during-a-promotion.md](defects/postgres/postgres-report-during-a-promotion.md) | A standby's report during its promotion showed a former primary |
 | [postgres-setup-deadlock.md](defects/postgres/postgres-setup-deadlock.md) | The set-up deadlocked with the application |

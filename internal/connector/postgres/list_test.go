@@ -49,6 +49,12 @@ func (f *testFleet) expectListUnchanged(key string) {
 	}
 }
 
+func TestListOfATextParentFindsItsIndexWhenAllIdentifiersAreQuoted(t *testing.T) {
+	const quoteAll = "; CREATE INDEX ON variant (seller); ALTER DATABASE postgres SET quote_all_identifiers = on"
+	f := startFleet(t, variantsSchema+quoteAll, variantTable, config.PostgresTable{Keys: "offers:<seller>", Table: "variant", List: "variant:{<id>}"})
+	f.expectValue("offers:a", formatVariants(-2, 9, 10, 20))
+}
+
 func TestListFollowsItsRows(t *testing.T) {
 	sellers := config.PostgresTable{Keys: "sellers:<product_id>", Table: "variant", List: "seller:<seller>"}
 	f := startFleet(t, variantsSchema+"; CREATE UNIQUE INDEX listed ON variant (id, product_id, seller); ALTER TABLE variant REPLICA IDENTITY USING INDEX listed", variantTable, variantsList, sellers)

@@ -1,5 +1,7 @@
 package mapping
 
+import "strings"
+
 // The strategy numbers of a B-tree's operators.
 const (
 	strategyLess    = 1
@@ -41,7 +43,12 @@ func (o *Ordering) buildExactEquality(column, value string) string {
 
 // isExact reports whether only identical values of a column of baseType are equal.
 func (o *Ordering) isExact(baseType *Type) bool {
-	return o.Collation == "" && (!baseType.isText() || o.Type == "pg_catalog.text" && baseType.ID != typeCharacter || o.Type == "pg_catalog."+baseType.Name)
+	return o.Collation == "" && (!baseType.isText() || o.hasBuiltInType("text") && baseType.ID != typeCharacter || o.hasBuiltInType(baseType.Name))
+}
+
+// hasBuiltInType ignores the quotes that quote_all_identifiers adds.
+func (o *Ordering) hasBuiltInType(name string) bool {
+	return strings.ReplaceAll(o.Type, `"`, "") == "pg_catalog."+name
 }
 
 // buildArrayEquality is buildEquality for the elements of array. quantifier is ANY or ALL.

@@ -179,7 +179,7 @@ func (f *Family) BuildPage(lastKey []string, rowCount int) Statement {
 // buildSortKey omits a cast to the column's own type, which would remove a modifier such as that of char(4), and so match no index's order.
 func (f *Family) buildSortKey(name, column string) string {
 	ordering, typeID := *f.findKeyIndex().Orderings[name], f.Table.findColumn(name).TypeID
-	if strings.ReplaceAll(ordering.Type, `"`, "") == "pg_catalog."+f.Table.Types[typeID].Name && f.Table.Types[typeID].BaseID == 0 {
+	if ordering.hasBuiltInType(f.Table.Types[typeID].Name) && f.Table.Types[typeID].BaseID == 0 {
 		ordering.Type = ""
 	}
 	return ordering.buildSortKey(column)
