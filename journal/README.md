@@ -328,6 +328,9 @@
 | [admission-exit-waits-for-slow-reads.md](defects/admission/admission-exit-waits-for-slow-reads.md) | Admission took 10 s to exit |
 | [budget-in-force-too-early.md](defects/admission/budget-in-force-too-early.md) | A lower budget was shown as in force while another origin read at the higher one |
 | [failover-raised-the-budget.md](defects/admission/failover-raised-the-budget.md) | A failover raised the budget to a standby's former setting |
+| [replica-restart-undid-a-lowering.md](defects/admission/replica-restart-undid-a-lowering.md) | A replica's restart with an unchanged file ended a lowering |
+| [ended-override-limited-a-shard.md](defects/admission/ended-override-limited-a-shard.md) | An ended override kept a shard low through every restart |
+| [successor-showed-the-former-budget.md](defects/admission/successor-showed-the-former-budget.md) | A successor showed the former budget as in force |
 | [late-raise-undid-a-lowering.md](defects/admission/late-raise-undid-a-lowering.md) | A raise that had timed out replaced a later lowering |
 | [stalled-disk-delayed-a-lowering.md](defects/admission/stalled-disk-delayed-a-lowering.md) | An origin with a stalled disk kept reading at the higher budget |
 | [replaced-budget-returned.md](defects/admission/replaced-budget-returned.md) | A replaced budget returned, and stayed |

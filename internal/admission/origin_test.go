@@ -103,6 +103,10 @@ func (b *readOnlyBackend) SaveSettings(encoded []byte) error {
 	return nil
 }
 
+func (*readOnlyBackend) LoadLocalBudget() ([]byte, error) { return nil, nil }
+
+func (*readOnlyBackend) SaveLocalBudget([]byte) error { return errors.ErrUnsupported }
+
 func (b *readOnlyBackend) SetBudget(_ clock.Instant, budget int) {
 	b.fleet.budgetInForce = budget
 	b.fleet.checkLastSecond()

@@ -59,6 +59,11 @@ func (s *Server) isBudgetAwaitingLog() bool {
 	return !s.publisher.isVerified || !s.budget.isChangeSaved() || record != nil && (record.index == 0 || record.index > s.publisher.sequenced)
 }
 
+// isCeilingOutdated reports whether a successor would start with a higher budget in force than this origin has.
+func (s *Server) isCeilingOutdated() bool {
+	return s.options.HasStandbys() && s.budget.saved.ceiling > s.options.Budget
+}
+
 // CheckBudget returns an error if budget is out of range.
 func CheckBudget(budget int) error {
 	if budget < 1 || budget > config.MaxBudget {
@@ -82,13 +87,14 @@ func (s *Server) startRun() (previousRunID uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	if s.startRevision == 0 {
-		s.startRevision = previous.getNextRevision(s.options.StartWallTime)
-		s.isConfiguredBudgetChanged = previous.configuredBudget != 0 && previous.configuredBudget != s.configuredBudget
+	if s.localSetting.budget == 0 {
+		if s.localSetting, err = s.loadLocalSetting(&previous); err != nil {
+			return 0, err
+		}
 	}
 	current := previous
-	revision := s.startRevision
-	if !s.isConfiguredBudgetChanged && s.options.Shard.GetPart(s.configuredBudget) > previous.getBudget() {
+	revision := s.localSetting.revision
+	if !s.localSetting.isChange && s.options.Shard.GetPart(s.configuredBudget) > previous.getBudget() {
 		revision = 0 // A clock alone does not show that a standby's setting is later than another replica's lower one.
 	}
 	current.runID = s.runID
@@ -169,7 +175,9 @@ func (s *Server) saveSettings() {
 
 func (s *Server) finishSave(saved settings) {
 	b := &s.budget
-	if previousBudget := b.saved.getBudget(); previousBudget != 0 && previousBudget != saved.getBudget() || len(b.replies) > 0 && s.options.HasStandbys() {
+	// Only a record carries the settings to the standbys.
+	isReplicated := s.options.HasStandbys() && (len(b.replies) > 0 || saved.ceiling < b.saved.ceiling)
+	if previousBudget := b.saved.getBudget(); previousBudget != 0 && previousBudget != saved.getBudget() || isReplicated {
 		s.requestBudgetRecord()
 	}
 	b.saved, b.isSaving = saved, false

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -19,6 +20,10 @@ func (m *memorySettings) SaveSettings(encoded []byte) error {
 	m.encoded = encoded
 	return nil
 }
+
+func (*memorySettings) LoadLocalBudget() ([]byte, error) { return nil, nil }
+
+func (*memorySettings) SaveLocalBudget([]byte) error { return errors.ErrUnsupported }
 
 // historyModel runs the settings of three shards. Every state that one has had can reach any shard at any later time.
 type historyModel struct {

@@ -108,12 +108,10 @@ type Server struct {
 	options  Options
 	// configuredBudget is the original of options.Budget.
 	configuredBudget int
-	// startRevision is that of configuredBudget in the history of the budget.
-	// isConfiguredBudgetChanged is set if the store had another one when the process started.
-	startRevision             uint64
-	isConfiguredBudgetChanged bool
-	metrics                   *metrics
-	failure                   error
+	// localSetting dates configuredBudget in the history of the budget.
+	localSetting localSetting
+	metrics      *metrics
+	failure      error
 
 	scanner        *scanner.Scanner
 	permitConsumer permitConsumer

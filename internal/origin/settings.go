@@ -16,12 +16,16 @@ const (
 	reportFormatVersion = 3
 )
 
-// SettingsStore keeps one small record with the origin's data. Its methods block.
+// SettingsStore keeps two small records with the origin's data. Its methods block.
 type SettingsStore interface {
 	// LoadSettings returns nil before the first SaveSettings.
 	LoadSettings() ([]byte, error)
 	// SaveSettings returns once encoded is durable.
 	SaveSettings(encoded []byte) error
+	// LoadLocalBudget returns nil before the first SaveLocalBudget in this directory.
+	LoadLocalBudget() ([]byte, error)
+	// SaveLocalBudget returns once encoded is durable. No other replica receives it.
+	SaveLocalBudget(encoded []byte) error
 }
 
 // settings is what one run of the origin leaves to the next.
@@ -45,11 +49,15 @@ func (s *settings) getBudget() int {
 	return min(s.shard.GetPart(s.history.getFleetBudget()), s.authorizedBudget)
 }
 
-// setConfiguredBudget takes Options.Budget of a process that started at revision. A later change, by another replica, remains.
+// setConfiguredBudget takes Options.Budget of an origin that first started with it at revision. A later change, by another replica, remains.
 func (s *settings) setConfiguredBudget(budget int, revision uint64) {
 	change, part := budgetChange{revision: revision, fleetBudget: budget, configuredBudget: budget}, s.shard.GetPart(budget)
 	switch {
 	case budget == s.configuredBudget:
+		// Another shard's start has ended this setting's override, if it had one, so that no longer limits the reports.
+		if s.history.fleetBudget == 0 || s.history.configuredBudget != budget {
+			s.authorizedBudget = max(s.authorizedBudget, part)
+		}
 	case s.configuredBudget == 0:
 		s.configuredBudget, s.authorizedBudget, s.history = budget, part, budgetHistory{configuredBudget: budget}
 	case revision > s.history.getLastRevision():

@@ -17,6 +17,7 @@ The retry timer of `SetBudget`, the pending reduction with its two waits (before
 | Why not a compare-and-swap on the revision that the command saw? | It needs no clock, but the late request would still draw a revision above a lowering that only another shard has. |
 | Why is a report limited by `authorizedBudget`? | Without a limit, a cache node's key could raise the budget. Without any raise by report, the result depends on which holder reports first, and a reverted setting stays low. |
 | Why is a start not ordered by its revision alone? | The file changed at some earlier time. Shard 1's start with the new file would otherwise end an override that followed shard 0's. So under one configured budget a start is later only if it is lower. |
+| Why does a replica store its own setting? | The replicated one may be another replica's, so [a restart looked like a change](../defects/admission/replica-restart-undid-a-lowering.md). |
 | Why has a request for the configured budget `ConfiguredBudget` 0 on the wire? | It would look like such a start, and it is the most common raise. A new field would change three messages and the slot's record. Earlier releases only compare and store the number. |
 | Why does an origin report an adopted override at its own revision? | It used to report the later one of its start. Now that a report can end a lowering, that could hide a lowering between the two. |
 | Why does a raise wait for the log, also without standbys? | A copy or standby from before it would take over, and show the earlier budget as in force beside its predecessor's reads. |

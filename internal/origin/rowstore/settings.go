@@ -20,12 +20,15 @@ var settingsKey = []byte("s")
 // The file starts with the SHA-256 of its remainder.
 const pendingSettingsFileName = "pending-settings-v1"
 
+// localBudgetFileName holds this replica's configured budget, after its SHA-256. It is not replicated, and outlasts the database.
+const localBudgetFileName = "local-budget-v1"
+
 // LoadSettings implements origin.SettingsStore.
 func (s *Store) LoadSettings() ([]byte, error) {
 	stored, storedErr := readValue(s.pebble, settingsKey)
 	content, err := readOptionalFile(s.pebble.fs, s.pebble.directory, pendingSettingsFileName)
 	if content != nil && err == nil {
-		if len(content) < sha256.Size || !bytes.HasPrefix(content, computeDigest(content[sha256.Size:])) {
+		if !hasValidDigest(content) {
 			return nil, fmt.Errorf("%s in %s is incomplete or damaged: finish copying it, or remove it and set the budget again", pendingSettingsFileName, s.pebble.directory)
 		}
 		content = content[sha256.Size:]
@@ -51,6 +54,28 @@ func (s *Store) SaveSettings(encoded []byte) error {
 	}
 	content := append(computeDigest(stored), encoded...)
 	return writeFileAtomically(fs, directory, pendingSettingsFileName, append(computeDigest(content), content...))
+}
+
+// LoadLocalBudget implements origin.SettingsStore.
+func (s *Store) LoadLocalBudget() ([]byte, error) {
+	content, err := readOptionalFile(s.pebble.fs, s.pebble.directory, localBudgetFileName)
+	if content == nil || err != nil {
+		return nil, err
+	}
+	if !hasValidDigest(content) {
+		return nil, fmt.Errorf("%s in %s is incomplete or damaged: finish copying it, or remove it and set the budget again", localBudgetFileName, s.pebble.directory)
+	}
+	return content[sha256.Size:], nil
+}
+
+// SaveLocalBudget implements origin.SettingsStore. It does not need EnableWrites.
+func (s *Store) SaveLocalBudget(encoded []byte) error {
+	return writeFileAtomically(s.pebble.fs, s.pebble.directory, localBudgetFileName, append(computeDigest(encoded), encoded...))
+}
+
+// hasValidDigest reports whether content starts with the SHA-256 of its remainder.
+func hasValidDigest(content []byte) bool {
+	return len(content) >= sha256.Size && bytes.HasPrefix(content, computeDigest(content[sha256.Size:]))
 }
 
 // AccessSettings calls access with the settings of the stopped origin of shard in directory.

@@ -34,3 +34,18 @@ func TestDamagedPendingSettingsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestDamagedLocalBudgetIsRefused(t *testing.T) {
+	disk := createKilledStore(t)
+	store := openTestStore(t, disk)
+	requireNoError(t, store.SaveLocalBudget([]byte("budget")))
+	if loaded, err := store.LoadLocalBudget(); err != nil || string(loaded) != "budget" {
+		t.Fatalf("LoadLocalBudget = %q, %v, expected %q", loaded, err, "budget")
+	}
+	for _, damaged := range []string{"", "budget", string(computeDigest([]byte("budget"))) + "budge"} {
+		replaceFile(t, disk, testDirectory+"/"+localBudgetFileName, damaged)
+		if _, err := store.LoadLocalBudget(); err == nil {
+			t.Errorf("LoadLocalBudget accepted %x", damaged)
+		}
+	}
+}
