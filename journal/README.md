@@ -208,11 +208,14 @@
 | --- | --- |
 | [final-check-simulated-origin.md](defects/final-check-simulated-origin.md) | An independent check of each promise on the simulated origin |
 | [final-check-seeds-and-formats.md](defects/final-check-seeds-and-formats.md) | An independent check of stored data, upgrades, earlier defects and new seeds |
+| [create-log-accepted-an-outdated-store.md](defects/origin/create-log-accepted-an-outdated-store.md) | `create-log` accepted an outdated store, and reused its versions |
 | [create-log-chose-an-older-store.md](defects/origin/create-log-chose-an-older-store.md) | `create-log` continued from an older store, and emptied the later ones |
 | [deposed-leader-confirmed-a-delayed-grant.md](defects/origin/deposed-leader-confirmed-a-delayed-grant.md) | A deposed leader's replies confirmed an epoch whose grant was delayed |
 | [disk-stall-was-invisible.md](defects/origin/disk-stall-was-invisible.md) | A hung sync was invisible until it ended |
 | [full-origin-disk-blocks-commits.md](defects/origin/full-origin-disk-blocks-commits.md) | A full disk hung the origin |
 | [incomplete-origin-directory.md](defects/origin/incomplete-origin-directory.md) | A refused start deleted the rows |
+| [repeated-create-log-emptied-a-later-store.md](defects/origin/repeated-create-log-emptied-a-later-store.md) | A repeated `create-log` emptied a store that was further ahead |
+| [interrupted-creation-was-refused.md](defects/origin/interrupted-creation-was-refused.md) | An interrupted `create-log` on an empty directory failed when it was repeated |
 | [old-origin-disk-from-a-recovery.md](defects/origin/old-origin-disk-from-a-recovery.md) | An origin's disk copy from a recovery kept a replaced price |
 | [restored-plan-repeated-a-log.md](defects/origin/restored-plan-repeated-a-log.md) | A backup with a plan created the same log twice |
 | [spill-failure-was-cleared.md](defects/origin/spill-failure-was-cleared.md) | A transient disk error dropped changes of a large transaction |

@@ -3,12 +3,19 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
+	"time"
 
 	"example.com/lodestar/internal/admin/provision"
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
+	"example.com/lodestar/internal/verify/localcluster"
 )
 
 type createLogCommand struct {
@@ -17,7 +24,8 @@ type createLogCommand struct {
 	OriginDir        string `placeholder:"DIR" help:"Change this directory of a stopped origin, instead of the running processes. With --dir or --output, the default is data/origin beside the config file. With origin replicas, name that of the one that was active last."`
 	Output           string `placeholder:"DIR" help:"Create log-0, log-1 and so on in this directory, instead of on the running processes. With --dir or --origin-dir, the default is data beside the config file."`
 	Budget           *int   `placeholder:"N" help:"The fleet's budget, as for lodestar budget. It is required, because the origin's directory may be lost or an old copy."`
-	AcceptStandby    bool   `help:"With the simulated origin, accept a replica that may not have been active last, because another's directory is lost. The writes that it lacks are lost too, and their versions are reused."`
+	AcceptStandby    bool   `help:"With the simulated origin, accept a replica that may not have been active last, because another's directory is lost. The writes that it lacks are lost too."`
+	RestoreBackup    bool   `help:"With the simulated origin, accept a store that a cache node or a file shows to be outdated. Every write since is lost. It implies --accept-standby."`
 	AdoptSlot        bool   `help:"With PostgreSQL, state that the origin's directory, which is empty or a backup, replaces that of the fleet that owns the replication slot."`
 }
 
@@ -36,10 +44,14 @@ func (c *createLogCommand) Run(ctx context.Context) error {
 	if err := c.checkBudget(fleet, originDirectory); err != nil {
 		return err
 	}
-	if !c.AcceptStandby {
+	replacement := c.buildReplacement()
+	if !replacement.AcceptsStandby {
 		if err := provision.CheckActiveLast(fleet, originDirectory); err != nil {
 			return err
 		}
+	}
+	if err := replacement.CheckLaterState(fleet, originDirectory, c.fetchLocalNodeHeads(ctx, fleet)); err != nil {
+		return err
 	}
 	output := cmp.Or(c.Output, fleet.GetDataRoot())
 	start, err := provision.CreateLog(ctx, fleet, originDirectory, output, *c.Budget, c.AdoptSlot)
@@ -52,6 +64,34 @@ func (c *createLogCommand) Run(ctx context.Context) error {
 	}
 	fmt.Printf("%s starts with a budget of %d reads/s.\n", fleet.GetOrigin().Name, fleet.GetShard().GetPart(*c.Budget))
 	return nil
+}
+
+func (c *createLogCommand) buildReplacement() provision.Replacement {
+	return provision.Replacement{FleetBudget: *c.Budget, IsAdopting: c.AdoptSlot, AcceptsStandby: c.AcceptStandby || c.RestoreBackup, RestoresBackup: c.RestoreBackup}
+}
+
+// fetchLocalNodeHeads asks the cache nodes of a local fleet that still run. No other fleet lists its nodes outside the log.
+func (c *createLogCommand) fetchLocalNodeHeads(ctx context.Context, fleet *config.Fleet) (seen []provision.SeenIndex) {
+	var manifest localcluster.Manifest
+	content, err := os.ReadFile(fleet.ResolvePath(localcluster.ManifestFileName))
+	if err != nil || json.Unmarshal(content, &manifest) != nil {
+		return nil
+	}
+	operator, err := c.Load()
+	if err != nil {
+		return nil
+	}
+	client := operator.NewStatusClient()
+	client.Timeout = 10 * time.Second
+	for _, node := range manifest.Processes {
+		if node.Role == pki.RoleCache && node.GetShardIndex() == fleet.GetShard().GetIndex() {
+			member := status.Member{Name: node.Name, Role: node.Role, HTTPAddr: node.HTTPAddr, Shard: node.GetShardIndex()}
+			if process := client.FetchProcess(ctx, member, false); process.Cache != nil {
+				seen = append(seen, provision.SeenIndex{Index: keyspace.Index(process.Cache.LogHead), Source: node.Name})
+			}
+		}
+	}
+	return seen
 }
 
 func (c *createLogCommand) replaceOverNetwork(ctx context.Context, fleet *config.Fleet) error {
@@ -67,7 +107,7 @@ func (c *createLogCommand) replaceOverNetwork(ctx context.Context, fleet *config
 	}
 	ctx, cancel := limitWait(ctx, c.Timeout)
 	defer cancel()
-	plan, err := coordinator.ReplaceLog(ctx, fleet, provision.Replacement{FleetBudget: *c.Budget, IsAdopting: c.AdoptSlot, AcceptsStandby: c.AcceptStandby})
+	plan, err := coordinator.ReplaceLog(ctx, fleet, c.buildReplacement())
 	if err == nil {
 		printCreatedLog(plan.GetStart())
 	}

@@ -14,7 +14,7 @@ func (n *Node) GetStatus(needsPlacement bool) status.Process {
 	m := n.metrics
 	followedCount, remainingPartitions := n.warmer.measureWarmUp()
 	section := &status.Cache{
-		RESPAddr: n.options.Member.RESPAddr, LogLagRecords: uint64(status.ReadMetric(m.logLag)),
+		RESPAddr: n.options.Member.RESPAddr, LogLagRecords: uint64(status.ReadMetric(m.logLag)), LogHead: uint64(max(n.log.GetHead(), n.log.GetThrough())),
 		OwnedPartitions: n.membership.countOwnedPartitions(), FollowedPartitions: followedCount,
 		WarmFraction: 1 - remainingPartitions/float64(max(followedCount, 1)),
 		EntryCount:   uint64(status.ReadMetric(m.entryCount)), StoreBytes: uint64(status.ReadMetric(m.storeBytes)),

@@ -49,3 +49,6 @@ func (r *Replica) GetLogID() keyspace.LogID { return r.storage.LogID }
 
 // HasSeenPlacedNode reports whether a cache node that has a placement map of some log has sent a heartbeat since the replica's start.
 func (r *Replica) HasSeenPlacedNode() bool { return r.hasSeenPlacedNode }
+
+// GetSubscribedIndex returns the highest index, of any log, after which a cache node has subscribed since the replica's start.
+func (r *Replica) GetSubscribedIndex() keyspace.Index { return r.subscribedIndex }

@@ -47,6 +47,8 @@ type Replica struct {
 	knownBudget wire.BudgetState
 	// hasSeenPlacedNode keeps lodestar bootstrap from taking an empty replica for that of a new fleet (I11).
 	hasSeenPlacedNode bool
+	// subscribedIndex keeps lodestar create-log from continuing an outdated store.
+	subscribedIndex keyspace.Index
 }
 
 // client is the state of one connection from the origin or a cache node.
@@ -147,6 +149,7 @@ func (r *Replica) HandleMessage(conn rpc.Conn, message wire.Message) {
 			conn.Send(&r.knownBudget)
 		}
 	case *wire.Subscribe:
+		r.subscribedIndex = max(r.subscribedIndex, message.After.Index)
 		r.delivery.handleSubscribe(r.getClient(conn), message)
 	case *wire.Publish:
 		err = r.handlePublish(r.getClient(conn), message)

@@ -116,6 +116,8 @@ type Cache struct {
 	ProofAgeSeconds *float64 `json:"proof_age_seconds"`
 	// LogLagRecords is the distance from the applied index to the latest head.
 	LogLagRecords uint64 `json:"log_lag_records"`
+	// LogHead is the highest index that the node knows its log to have committed.
+	LogHead uint64 `json:"log_head,omitempty"`
 	// OwnedPartitions is part of FollowedPartitions, which adds those that the node is taking over.
 	OwnedPartitions    int `json:"owned_partitions"`
 	FollowedPartitions int `json:"followed_partitions"`

@@ -70,8 +70,9 @@ func readStoreState(fleet *config.Fleet, directory string) (state State, _ error
 	err := rowstore.ReadStore(vfs.Default, directory, fleet.GetShard(), func(store *rowstore.Store) error {
 		epoch, _, epochErr := store.LoadEpoch()
 		wasStandby, err := store.WasStandby()
-		state = State{LogID: store.GetLogID(), IsComplete: store.IsComplete(), Epoch: uint64(epoch), WasStandby: wasStandby, LastIndex: store.GetCommitted()}
-		return errors.Join(epochErr, err)
+		laterFile, fileErr := store.FindLaterFile()
+		state = State{LogID: store.GetLogID(), IsComplete: store.IsComplete(), Epoch: uint64(epoch), WasStandby: wasStandby, LastIndex: store.GetCommitted(), LaterFile: laterFile}
+		return errors.Join(epochErr, err, fileErr)
 	})
 	return state, err
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,6 +21,13 @@ import (
 	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/origin/rowstore"
 	"example.com/lodestar/internal/security/pki"
+)
+
+// A simulated origin's later logs start at clockStartOffset plus the Unix time in microseconds, since no origin assigns a version per microsecond.
+const (
+	clockStartOffset = 1 << 52
+	// maxClockStart keeps a log's versions below 2^53, above which JavaScript rounds integers.
+	maxClockStart = 1<<53 - 1<<46
 )
 
 // CreateLog replaces the lost log of one shard. It binds the stopped origin to a new log that starts after
@@ -73,7 +81,14 @@ func bindNewLog(fleet *config.Fleet, logID keyspace.LogID, originDirectory, data
 
 // bindOrigin binds the stopped origin in directory to logID, and describes that log. It may be repeated.
 func bindOrigin(fleet *config.Fleet, logID keyspace.LogID, directory string) (Plan, error) {
-	lastCommit, err := rowstore.BindLog(vfs.Default, directory, logID)
+	var minStart keyspace.Index
+	if logID.IsReplacement() && !logID.NeedsProgress() { // Nothing need show that the store is a backup, whose next versions clients have seen.
+		now := time.Now()
+		if minStart = keyspace.Index(clockStartOffset + now.UnixMicro()); minStart > maxClockStart {
+			return Plan{}, fmt.Errorf("this machine's clock shows %v, expected the current time, from which the new log's versions start", now.UTC())
+		}
+	}
+	lastCommit, err := rowstore.BindLogFrom(vfs.Default, directory, logID, minStart)
 	if err != nil {
 		return Plan{}, fmt.Errorf("bind the origin in %s, which must be stopped, to the new log: %w", directory, err)
 	}

@@ -134,7 +134,7 @@ func (h *heldOrigin) prepareLog(ctx context.Context, state *State, replacement *
 			return Plan{}, err
 		}
 	}
-	plan := cmp.Or(state.Plan, &Plan{ReplacedLogID: state.LogID})
+	plan := cmp.Or(state.Plan, &Plan{ReplacedLogID: state.LogID, ReplacedEpoch: state.Epoch, ReplacedIndex: state.LastIndex})
 	switch {
 	case state.Plan != nil && plan.LogID.IsReplacement() != (replacement != nil):
 		err = fmt.Errorf("lodestar %s has not finished: run it again", getCommandName(plan))

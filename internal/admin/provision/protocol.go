@@ -45,6 +45,9 @@ type Plan struct {
 	ReplicaCount   int                     `json:"replica_count"`
 	// ReplacedLogID is the log of the origin's store before its first plan, or 0.
 	ReplacedLogID keyspace.LogID `json:"replaced_log_id,string"`
+	// ReplacedEpoch and ReplacedIndex are the store's position in that log.
+	ReplacedEpoch uint64         `json:"replaced_epoch"`
+	ReplacedIndex keyspace.Index `json:"replaced_index,string"`
 }
 
 // GetStart returns the offset that the log's first record follows.
@@ -67,6 +70,8 @@ type State struct {
 	IsReady bool `json:"is_ready"`
 	// IsAwaitingNodes is set by a log replica that cache nodes may not have reached since its start.
 	IsAwaitingNodes bool `json:"is_awaiting_nodes"`
+	// SubscribedIndex is set by a log replica to the highest that a cache node had applied when it connected.
+	SubscribedIndex keyspace.Index `json:"subscribed_index,string"`
 
 	// IsHeld is set by an origin replica that does not serve. Only such a replica sets the remaining fields.
 	IsHeld bool `json:"is_held"`
@@ -76,6 +81,8 @@ type State struct {
 	Epoch      uint64 `json:"epoch"`
 	// LastIndex is that of the store's last record.
 	LastIndex keyspace.Index `json:"last_index,string"`
+	// LaterFile is the result of rowstore.Store.FindLaterFile.
+	LaterFile string `json:"later_file,omitempty"`
 }
 
 // isAheadOf orders the complete stores of one log.
@@ -126,6 +133,8 @@ type Replacement struct {
 	IsAdopting bool `json:"is_adopting"`
 	// AcceptsStandby accepts a simulated origin's replica that may lack acknowledged writes.
 	AcceptsStandby bool `json:"-"`
+	// RestoresBackup accepts a simulated origin's store that is known to be outdated.
+	RestoresBackup bool `json:"-"`
 }
 
 // retryableError marks the failure of a step that a later attempt may not have.

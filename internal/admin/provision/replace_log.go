@@ -3,6 +3,7 @@ package provision
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"example.com/lodestar/internal/config"
@@ -35,6 +36,9 @@ func (c *Coordinator) ReplaceLog(ctx context.Context, fleet *config.Fleet, repla
 		if err != nil {
 			return err
 		}
+		if err := checkSource(shard, source, &replacement); err != nil {
+			return err
+		}
 		plan, err := c.stageLog(ctx, shard, source, &replacement)
 		if err == nil {
 			err = c.sendSteps(ctx, slices.DeleteFunc(origins, func(m *member) bool { return m == source }), step{Kind: stepDiscard})
@@ -47,6 +51,21 @@ func (c *Coordinator) ReplaceLog(ctx context.Context, fleet *config.Fleet, repla
 	return plans[index], err
 }
 
+// checkSource compares source with what the running cache nodes have applied, once they have had time to connect to the empty log replicas.
+func checkSource(shard *shardProbe, source *member, replacement *Replacement) error {
+	var seen []SeenIndex
+	for _, m := range shard.listMembers(pki.RoleLog) {
+		if m.state.IsAwaitingNodes && connector.FindProvisioner(&shard.fleet.Origin) == nil {
+			return fmt.Errorf("%s has just started, and cache nodes may still connect to it", m.process.Name)
+		}
+		seen = append(seen, SeenIndex{m.state.SubscribedIndex, "a cache node"})
+	}
+	if err := replacement.checkLaterState(shard.fleet, "the store of "+source.process.Name, &source.state, seen); err != nil {
+		return refusalError{err}
+	}
+	return nil
+}
+
 // selectSource returns the origin replica whose store the new log continues. All are held.
 func selectSource(shard *shardProbe, acceptsStandby bool) (*member, error) {
 	origins, prepared := shard.listMembers(pki.RoleOrigin), shard.findPreparedOrigin()
@@ -57,8 +76,13 @@ func selectSource(shard *shardProbe, acceptsStandby bool) (*member, error) {
 		}
 	}
 	logID := source.state.LogID
+	var later *member
 	if prepared != nil {
-		source, logID = prepared, prepared.state.Plan.ReplacedLogID
+		plan := prepared.state.Plan
+		source, logID = prepared, plan.ReplacedLogID
+		later = findMember(origins, func(state *State) bool {
+			return state != &prepared.state && state.IsComplete && state.isAheadOf(&State{Epoch: plan.ReplacedEpoch, LastIndex: plan.ReplacedIndex})
+		})
 	}
 	lost := findMember(origins, func(state *State) bool { return !state.IsComplete })
 	otherLog := findMember(origins, func(state *State) bool { return state != &source.state && state.IsComplete && state.LogID != logID })
@@ -68,6 +92,8 @@ func selectSource(shard *shardProbe, acceptsStandby bool) (*member, error) {
 		return nil, newRefusal("no replica of the simulated origin has a complete store: restore a backup of one")
 	case otherLog != nil:
 		return nil, newRefusal("%s", describeOtherLogs(source.process.Name, otherLog.process.Name))
+	case later != nil:
+		return nil, newRefusal("an interrupted create-log has prepared the store of %s, but that of %s is further ahead: restart %[1]s on an empty directory, and add --accept-standby", source.process.Name, later.process.Name)
 	case acceptsStandby, prepared != nil:
 	case source.state.WasStandby:
 		return nil, newRefusal("%s has the latest store, but was a standby, and may lack acknowledged writes: if the active replica's store is lost, add --accept-standby", source.process.Name)

@@ -28,7 +28,7 @@ func TestSourceIsTheStoreThatIsFurthestAhead(t *testing.T) {
 	newStore := func(epoch uint64, lastIndex keyspace.Index, wasStandby bool) State {
 		return State{LogID: 7, IsComplete: true, Epoch: epoch, LastIndex: lastIndex, WasStandby: wasStandby}
 	}
-	prepared := State{LogID: 8, IsComplete: true, Plan: &Plan{LogID: 8, ReplacedLogID: 7}}
+	prepared := State{LogID: 8, IsComplete: true, Plan: &Plan{LogID: 8, ReplacedLogID: 7, ReplacedEpoch: 2, ReplacedIndex: 9}}
 	for name, test := range map[string]struct {
 		states                      []State
 		acceptsStandby              bool
@@ -40,6 +40,7 @@ func TestSourceIsTheStoreThatIsFurthestAhead(t *testing.T) {
 		"the same, accepted":           {[]State{newStore(2, 5, false), newStore(2, 9, true)}, true, "1", ""},
 		"a lagging standby":            {[]State{{}, newStore(2, 5, true), newStore(2, 9, true)}, true, "2", ""},
 		"an interrupted command":       {[]State{newStore(2, 9, true), prepared, {}}, false, "1", ""},
+		"a later store has returned":   {[]State{newStore(2, 10, false), prepared}, true, "", "that of 0 is further ahead"},
 		"a backup of a committed plan": {[]State{prepared, {LogID: 8, IsComplete: true}}, true, "", "stores of different logs"},
 		"the same, after another log":  {[]State{prepared, {LogID: 9, IsComplete: true}}, true, "", "stores of different logs"},
 	} {
@@ -89,4 +90,25 @@ func TestDelayedStepStagesNoPlanOfAnEarlierRun(t *testing.T) {
 	requireNoError(t, stage(0, later))
 	expectError(t, stage(0, testPlan), "has the plan of log")
 	expectError(t, stage(testPlan.LogID, testPlan), "has the plan of log")
+}
+
+func TestOutdatedSourceNeedsARestore(t *testing.T) {
+	for name, test := range map[string]struct {
+		source, log   State
+		replacement   Replacement
+		expectedError string
+	}{
+		"a current store":            {State{LastIndex: 5}, State{SubscribedIndex: 5}, Replacement{}, ""},
+		"a node is ahead":            {State{LastIndex: 5}, State{SubscribedIndex: 6}, Replacement{}, "a cache node has seen index 6"},
+		"no standby to accept":       {State{LastIndex: 5}, State{SubscribedIndex: 6}, Replacement{AcceptsStandby: true}, "--restore-backup"},
+		"nodes have not reconnected": {State{LastIndex: 5}, State{IsAwaitingNodes: true}, Replacement{}, "has just started"},
+		"an unfinished copy":         {State{LaterFile: "000009.sst"}, State{}, Replacement{}, "000009.sst"},
+		"a restore":                  {State{LaterFile: "000009.sst"}, State{SubscribedIndex: 6}, Replacement{RestoresBackup: true}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			source := &member{process: config.Process{Name: "origin", Role: pki.RoleOrigin}, state: test.source}
+			shard := &shardProbe{fleet: new(config.Fleet), members: []*member{source, {process: config.Process{Role: pki.RoleLog}, state: test.log}}}
+			expectError(t, checkSource(shard, source, &test.replacement), test.expectedError)
+		})
+	}
 }

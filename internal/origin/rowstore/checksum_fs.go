@@ -15,9 +15,13 @@ const manifestPrefix = "MANIFEST-"
 type checksumFS struct {
 	vfs.FS
 	checksums *checksumFile
+	numbers   *fileNumberRecorder
 }
 
 func (fs checksumFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := fs.numbers.recordFile(fs.PathBase(name)); err != nil {
+		return nil, err
+	}
 	return fs.createWithEntry(name, func() (vfs.File, error) { return fs.FS.Create(name, category) })
 }
 

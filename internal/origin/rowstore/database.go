@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -46,6 +47,17 @@ func openDatabase(fs vfs.FS, directory string, isNew bool, logger *slog.Logger) 
 	return d, nil
 }
 
+// removeManifestMarkers undoes an interrupted creation. Pebble would continue its manifest, which a new checksum file lacks.
+func (d *database) removeManifestMarkers() error {
+	names, err := d.fs.List(d.path)
+	for _, name := range names {
+		if strings.HasPrefix(name, manifestMarkerPrefix) {
+			err = errors.Join(err, d.fs.Remove(d.fs.PathJoin(d.path, name)))
+		}
+	}
+	return errors.Join(err, syncDirectory(d.fs, d.path))
+}
+
 func (d *database) openPebble(fs vfs.FS, isReadOnly bool) (err error) {
 	options := newPebbleOptions(fs)
 	options.Lock, options.ReadOnly = d.lock, isReadOnly
@@ -67,8 +79,12 @@ func (d *database) enableWrites() (err error) {
 	if d.checksums, err = createChecksumFile(d.fs, d.directory, d.entries); err != nil {
 		return err
 	}
+	numbers, err := d.createFileNumberRecorder()
+	if err != nil {
+		return err
+	}
 	var fs vfs.FS
-	fs, d.healthChecks = d.addHealthChecks(checksumFS{d.fs, d.checksums})
+	fs, d.healthChecks = d.addHealthChecks(checksumFS{d.fs, d.checksums, numbers})
 	if err := d.openPebble(fs, false); err != nil {
 		return err
 	}

@@ -18,5 +18,5 @@ func Remove(directory string) error {
 	if err := fileutil.Rename(filepath.Join(directory, databaseDirectory), removedPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return errors.Join(fileutil.Remove(filepath.Join(directory, checksumFileName)), os.RemoveAll(removedPath))
+	return errors.Join(fileutil.Remove(filepath.Join(directory, checksumFileName)), fileutil.Remove(filepath.Join(directory, fileNumberFileName)), os.RemoveAll(removedPath))
 }

@@ -87,10 +87,14 @@ func createStore(fs vfs.FS, directory string, description Description, start key
 		return err
 	}
 	defer func() { err = errors.Join(err, db.Close()) }()
-	if !isNew {
-		if existing, err := readValue(db, descriptorKey); err != nil || existing != nil {
-			return fmt.Errorf("create an origin database in %s: %w", directory, cmp.Or(err, iofs.ErrExist))
-		}
+	var existing []byte
+	if isNew {
+		err = db.removeManifestMarkers()
+	} else {
+		existing, err = readValue(db, descriptorKey)
+	}
+	if err != nil || existing != nil {
+		return fmt.Errorf("create an origin database in %s: %w", directory, cmp.Or(err, iofs.ErrExist))
 	}
 	if err := db.enableWrites(); err != nil {
 		return fmt.Errorf("create an origin database in %s: %w", directory, err)
@@ -105,7 +109,12 @@ func createStore(fs vfs.FS, directory string, description Description, start key
 
 // BindLog binds the stopped origin in directory to a new log and applies its
 // outbox. It returns the last commit, after which that log must start.
-func BindLog(fs vfs.FS, directory string, logID keyspace.LogID) (_ keyspace.Index, err error) {
+func BindLog(fs vfs.FS, directory string, logID keyspace.LogID) (keyspace.Index, error) {
+	return BindLogFrom(fs, directory, logID, 0)
+}
+
+// BindLogFrom is BindLog for a log that starts after minStart or later. A repetition for the same logID returns the same index.
+func BindLogFrom(fs vfs.FS, directory string, logID keyspace.LogID, minStart keyspace.Index) (_ keyspace.Index, err error) {
 	if logID == 0 {
 		return 0, errors.New("log ID is 0, expected a random nonzero value")
 	}
@@ -120,9 +129,16 @@ func BindLog(fs vfs.FS, directory string, logID keyspace.LogID) (_ keyspace.Inde
 	if err := s.applyOutbox(); err != nil {
 		return 0, err
 	}
-	s.logID = logID
 	batch := s.pebble.NewBatch()
+	if s.logID != logID && s.committed < minStart {
+		if s.CountLeadingNoOps() == uint64(s.committed) {
+			err = batch.Set(leadingNoOpsKey, appendIndex(nil, minStart), nil)
+		}
+		s.committed, err = minStart, errors.Join(err, batch.Set(appliedKey, appendIndex(nil, minStart), nil))
+	}
+	s.logID = logID
 	return s.committed, s.commitBatch(batch, pebble.Sync, errors.Join(
+		err,
 		batch.Set(descriptorKey, wire.Append(nil, &s.descriptor), nil),
 		batch.Set(trimPointKey, appendIndex(nil, s.committed), nil),
 	))

@@ -1,0 +1,78 @@
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/connector"
+	"example.com/lodestar/internal/format/snapshot"
+	"example.com/lodestar/internal/keyspace"
+)
+
+const restoreHint = "to restore a backup, and lose the writes since, add --restore-backup"
+
+// SeenIndex is the index of a record that the log has committed. The indexes of a shard's successive logs rise.
+type SeenIndex struct {
+	Index keyspace.Index
+	// Source names the process or file that has it.
+	Source string
+}
+
+// checkLaterState returns an error if a file of a simulated origin's store, or one of seen, shows that the store is outdated.
+func (r *Replacement) checkLaterState(fleet *config.Fleet, storeName string, store *State, seen []SeenIndex) error {
+	if r.RestoresBackup || connector.FindProvisioner(&fleet.Origin) != nil {
+		return nil
+	}
+	if store.LaterFile != "" {
+		return fmt.Errorf("%s is an unfinished copy over an earlier one, because its file %s is of a later state than the others: finish the copy or, %s", storeName, store.LaterFile, restoreHint)
+	}
+	if r.AcceptsStandby && len(fleet.Origin.Replicas) > 1 {
+		return nil
+	}
+	for _, other := range seen {
+		if other.Index > store.LastIndex {
+			return fmt.Errorf("%s is outdated, because it ends at index %d, and %s has seen index %d: use the origin's current directory or, %s", storeName, store.LastIndex, other.Source, other.Index, restoreHint)
+		}
+	}
+	return nil
+}
+
+// CheckLaterState is checkLaterState for the stopped origin in directory. It adds to seen the snapshots of the cache nodes in the fleet's data root.
+func (r *Replacement) CheckLaterState(fleet *config.Fleet, directory string, seen []SeenIndex) error {
+	if r.RestoresBackup || connector.FindProvisioner(&fleet.Origin) != nil {
+		return nil
+	}
+	store, err := readStoreState(fleet, directory)
+	if err != nil {
+		return fmt.Errorf("read the origin in %s, which must be stopped: %w", directory, err)
+	}
+	entries, err := os.ReadDir(fleet.GetDataRoot())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, entry := range entries {
+		snapshots := snapshot.GetDirectory(vfs.Default, filepath.Join(fleet.GetDataRoot(), entry.Name()))
+		seen = append(seen, SeenIndex{findSnapshotIndex(snapshots, fleet.GetShard()), "a snapshot in " + snapshots})
+	}
+	return r.checkLaterState(fleet, directory, &store, seen)
+}
+
+// findSnapshotIndex returns the highest index of shard in the snapshots in directory, or 0. It skips those that it cannot read, as a node does.
+func findSnapshotIndex(directory string, shard keyspace.Shard) (highest keyspace.Index) {
+	partitions, _ := snapshot.ListPartitions(vfs.Default, directory)
+	for partition := range partitions {
+		if reader, err := snapshot.Open(vfs.Default, directory, partition); err == nil {
+			if offset := reader.Header.Offset; offset.LogID.CheckShard(shard) == nil {
+				highest = max(highest, reader.Changes.FindThrough(offset.Index))
+			}
+			_ = reader.Close()
+		}
+	}
+	return highest
+}
