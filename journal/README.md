@@ -216,6 +216,7 @@
 | [incomplete-origin-directory.md](defects/origin/incomplete-origin-directory.md) | A refused start deleted the rows |
 | [repeated-create-log-emptied-a-later-store.md](defects/origin/repeated-create-log-emptied-a-later-store.md) | A repeated `create-log` emptied a store that was further ahead |
 | [interrupted-creation-was-refused.md](defects/origin/interrupted-creation-was-refused.md) | An interrupted `create-log` on an empty directory failed when it was repeated |
+| [moved-replica-took-over.md](defects/origin/moved-replica-took-over.md) | The former process of a moved replica took over, and no client reached it |
 | [old-origin-disk-from-a-recovery.md](defects/origin/old-origin-disk-from-a-recovery.md) | An origin's disk copy from a recovery kept a replaced price |
 | [restored-plan-repeated-a-log.md](defects/origin/restored-plan-repeated-a-log.md) | A backup with a plan created the same log twice |
 | [spill-failure-was-cleared.md](defects/origin/spill-failure-was-cleared.md) | A transient disk error dropped changes of a large transaction |

@@ -18,6 +18,8 @@ const (
 	fallbackTickCount = 100
 	// vacancyTickCount is for how long a leader's report of a vacancy is used.
 	vacancyTickCount = 2
+	// claimDelayTickCount is the vacancy for which a successor without clients waits. It may be the former process of a moved replica, whose name it shares.
+	claimDelayTickCount = 5
 )
 
 var errDiskStalled = errors.New("a write to the origin's disk has not ended for 700 ms")
@@ -76,7 +78,11 @@ func (e *election) getOwnRank() int {
 // compareCandidates orders the better candidate first. It uses only the reports: replicas whose outboxes or
 // config files disagree on the order would otherwise wait for each other.
 func compareCandidates(first, second wire.OriginReplica) int {
-	return cmp.Or(cmp.Compare(second.Eligibility, first.Eligibility), cmp.Compare(first.Rank, second.Rank), cmp.Compare(first.Name, second.Name))
+	clientOrder := 0
+	if first.HasClientCount && second.HasClientCount {
+		clientOrder = cmp.Compare(min(second.ClientCount, 1), min(first.ClientCount, 1))
+	}
+	return cmp.Or(cmp.Compare(second.Eligibility, first.Eligibility), clientOrder, cmp.Compare(first.Rank, second.Rank), cmp.Compare(first.Name, second.Name))
 }
 
 func (e *election) checkDisk() error {
@@ -168,9 +174,10 @@ func (e *election) tryClaim() {
 		return
 	}
 	isCurrent := s.follower.isIdleAndComplete() && s.publisher.hasRecordsThrough(vacancy.Head.Index, vacancy.HeadEpoch)
-	own := wire.OriginReplica{Name: e.getOwnName(), Eligibility: e.getEligibility(isCurrent), Rank: e.getOwnRank()}
+	own := wire.OriginReplica{Name: e.getOwnName(), Eligibility: e.getEligibility(isCurrent), Rank: e.getOwnRank(), HasClientCount: true, ClientCount: s.announcer.GetClientCount()}
 	isBest := !slices.ContainsFunc(e.peers, func(peer wire.OriginReplica) bool { return compareCandidates(peer, own) < 0 })
-	if own.Eligibility != wire.Ineligible && (vacancy.Successor == own.Name || vacancy.Successor == "" && isBest) &&
+	isSuccessor := vacancy.Successor == own.Name && (!e.lacksClients() || e.vacantTickCount >= claimDelayTickCount)
+	if own.Eligibility != wire.Ineligible && (isSuccessor || vacancy.Successor == "" && isBest) &&
 		s.publisher.verifyHead(vacancy.Head, vacancy.HeadEpoch, vacancy.Holder) {
 		s.publisher.epoch.confirmedAt = max(s.publisher.epoch.confirmedAt, clock.Instant(vacancy.SentAt))
 		s.publisher.claimEpoch(vacancy)

@@ -19,6 +19,8 @@ const (
 	ineligibleTickCount = 5
 	// startTickCount replaces it until the first progress of a run.
 	startTickCount = 100
+	// unreachableTickCount is the time without any client after which the active replica hands over to one that has some.
+	unreachableTickCount = 30
 	// The origin returns to the preferred replica once that has been eligible for minReturnTickCount.
 	// Each return that lasts less than stableReturnDuration doubles that, up to maxReturnTickCount.
 	minReturnTickCount   = 100
@@ -37,6 +39,8 @@ type handover struct {
 	// stuckTickCount is the time since the backend's last progress, and hasProgressed is set from its first.
 	stuckTickCount int
 	hasProgressed  bool
+	// clientlessTickCount is the time for which lacksClients has held.
+	clientlessTickCount int
 	// promotion is nil unless one is in progress.
 	promotion *promotion
 }
@@ -91,6 +95,11 @@ func (e *election) isReachable(peer wire.OriginReplica) bool {
 	return !peer.HasClientCount || peer.ClientCount >= e.server.announcer.GetClientCount()
 }
 
+// lacksClients reports whether no client is connected to this replica, although some are to another.
+func (e *election) lacksClients() bool {
+	return e.server.announcer.GetClientCount() == 0 && slices.ContainsFunc(e.peers, func(peer wire.OriginReplica) bool { return peer.ClientCount > 0 })
+}
+
 func (e *election) isEligible(name string) bool {
 	return e.peerTickCount <= maxPeerTickCount &&
 		slices.ContainsFunc(e.peers, func(peer wire.OriginReplica) bool { return peer.Name == name && peer.Eligibility == wire.Eligible })
@@ -115,6 +124,9 @@ func (e *election) advanceHandover() {
 			e.steadyTickCounts[r.Name] = 0
 		}
 	}
+	if e.clientlessTickCount++; !e.lacksClients() {
+		e.clientlessTickCount = 0
+	}
 	cause, successor, preferred := e.checkProgress(), e.findSuccessor(minSteadyTickCount), e.getPreferred()
 	switch {
 	case cause != nil && successor != "":
@@ -124,6 +136,10 @@ func (e *election) advanceHandover() {
 	case s.drain.isStarted || !s.publisher.isVerified:
 	case e.promotion != nil:
 		e.advancePromotion()
+	case e.clientlessTickCount >= unreachableTickCount &&
+		slices.ContainsFunc(e.peers, func(peer wire.OriginReplica) bool { return peer.Name == successor && peer.ClientCount > 0 }):
+		s.options.Logger.Warn("handing over to a standby, because no client reaches this replica", "successor", successor)
+		s.startDrain(successor)
 	case e.steadyTickCounts[preferred] >= s.returnDelay.tickCount &&
 		slices.ContainsFunc(e.peers, func(peer wire.OriginReplica) bool { return peer.Name == preferred && e.isReachable(peer) }):
 		s.options.Logger.Info("handing over to the preferred replica", "successor", preferred)

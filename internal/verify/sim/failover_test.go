@@ -20,14 +20,19 @@ type failoverOutages struct {
 }
 
 // measureFailover runs inject at 60 ms between regions, under load from the two regions without the first origin replica.
-func measureFailover(t *testing.T, seed uint64, duration time.Duration, inject func(*simulation, *shard)) (outages failoverOutages) {
+func measureFailover(t *testing.T, seed uint64, duration time.Duration, inject func(*simulation, *shard)) failoverOutages {
+	return measureFailoverWithDelay(t, seed, 30*time.Millisecond, duration, inject)
+}
+
+// measureFailoverWithDelay takes the one-way delay between regions.
+func measureFailoverWithDelay(t *testing.T, seed uint64, regionDelay, duration time.Duration, inject func(*simulation, *shard)) (outages failoverOutages) {
 	const itemCount, preloadedCount, slowDuration = 1_000_000, 100, 500 * time.Millisecond
 	c := config{
 		Regions: 3, NodesPerRegion: 1, Replicas: 3, Admissions: 3, Standbys: 2, Partitions: 4, Preload: 1. * preloadedCount / itemCount, HotItems: 2,
 		Dataset: dataset.Dataset{Items: itemCount, PriceBytes: 8, StockBytes: 8, CatalogBytes: 8},
 		Budget:  400, InlineLimit: 4096, OriginLatency: time.Millisecond, FailureGrace: time.Minute,
 		Memory: planMemory(), TransferRate: 64 << 20, RequestTimeout: time.Second, MaxStale: time.Minute,
-		RegionDelay: 30 * time.Millisecond, Jitter: time.Millisecond, DiskLatency: time.Millisecond,
+		RegionDelay: regionDelay, Jitter: time.Millisecond, DiskLatency: time.Millisecond,
 	}
 	result := newSimulation(seed, c, openTrace(t)).execute(func(s *simulation) {
 		s.world.Run(pollInterval)
