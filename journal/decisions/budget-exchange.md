@@ -61,3 +61,6 @@ A second model checked the argument, and agrees. It needs no PostgreSQL and no t
 
 Only a counter outside every restored volume could decide it, which is a new service that each cold start would depend on. The known issue is therefore now an assumption of promise 1, and its test an ordinary one.
 The review found one gap in the documented restore: `create-log` saved the budget last, so an interrupted run could leave a complete log and the backup's budget. It now saves the budget before it creates the log.
+
+**Still open.** An independent model reviewer judged this a trade-off against availability, and no proof that a fix is impossible. Two rules remain untried: keeping the budget low until the listed holders answer or an operator confirms it,
+and confirming a lowering only once PostgreSQL has it. `TestRestoredOriginKeepsTheBudgetOfASilentHolder` is an expected failure.

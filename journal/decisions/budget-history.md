@@ -32,7 +32,7 @@ The simulation now accepts only the last acknowledged budget or a later request;
 **Cost.** A raise takes a tick of up to 100 ms and a commit of the log, and adds a no-op record. With PostgreSQL it waits for the stream's next marker. The command makes one more request to each origin.
 Settings whose last change came from a report have format 3, which earlier releases refuse until the next `lodestar budget N`. A cache node's key can end a lowering that an origin has only by report.
 
-**Limits.** Clocks order two changes of which no origin has seen both. A restore of every disk beside silent holders is [undecidable](budget-exchange.md#why-a-silent-holder-cannot-be-awaited), with any history: the restored processes have none of its later entries.
+**Limits.** Clocks order two changes of which no origin has seen both. A restore of every disk beside silent holders [remains open](budget-exchange.md#why-a-silent-holder-cannot-be-awaited): the restored processes have none of the later entries.
 A replica that restarts with a raise that it had saved but not recorded applies it at once, and requests the record.
 
 **A lead that was left.** `areAllUpgraded` counts a log replica that is down by its last version, so the first claim can precede that replica's rollback, and 774188c then fails on the claim.

@@ -110,7 +110,7 @@ func TestConcurrentBootstrapsCreateOneLogForEachShard(t *testing.T) {
 	f.loseVolumes(f.selectMachines("log-s0-0", "origin-s1-1")...)
 	f.expectOutput(unchangedOutput, "bootstrap", unexpiredFlag)
 	f.waitUntilReady()
-	f.expectBudget(500)
+	f.expectOutput("budget 500 ", "budget")
 	f.expectValue("a", "written")
 	f.expectValue("b", "written")
 

@@ -1,12 +1,14 @@
 package simulated
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"example.com/lodestar/internal/verify/knownissue"
 )
 
-// The origin cannot know that a silent process holds a lower budget, and must not wait for one after a power loss.
-func TestRestoredOriginAllowsItsStoredBudgetOnlyUntilASilentHolderReports(t *testing.T) {
+func TestRestoredOriginKeepsTheBudgetOfASilentHolder(t *testing.T) {
 	h := startHarness(t, nil)
 	silentHolder := h.restoreAfterLowering()
 	query := silentHolder.query
@@ -14,9 +16,11 @@ func TestRestoredOriginAllowsItsStoredBudgetOnlyUntilASilentHolderReports(t *tes
 	h.startOrigin()
 	c := h.startClient().joinShares(0, 1)
 	h.world.Run(3 * time.Second)
-	if c.countPermits() <= 100 {
-		t.Fatalf("the restored origin granted %d permits, expected its stored budget", c.countPermits())
+	var symptom error
+	if c.countPermits() > 100 {
+		symptom = fmt.Errorf("the restored origin granted %d permits, expected at most 100", c.countPermits())
 	}
+	knownissue.ExpectFailure(t, symptom)
 	c.query, silentHolder.query = nil, query
 	silentHolder.expectPermitCount(100)
 }

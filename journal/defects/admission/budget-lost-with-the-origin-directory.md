@@ -59,3 +59,4 @@ So only state outside them could decide, and each candidate fails:
 Cache nodes or PostgreSQL would narrow the case further without closing it, and neither was built.
 
 [One exchange among all holders](../../decisions/budget-exchange.md) has since replaced the checkpoint, and both tests pass.
+A restore beside holders that are all silent [remains open](../../decisions/budget-exchange.md#why-a-silent-holder-cannot-be-awaited).
