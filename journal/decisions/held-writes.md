@@ -17,3 +17,18 @@ Three things went wrong or could have:
 
 With the cache nodes upgraded first, 0 of 4,632 writes failed. With the origin first, released nodes still refuse them. The price: RESP replies behind a held write wait
 with it, and after a crash of the origin, refusals start up to 500 ms later.
+
+## A restart that outlasts the hold
+
+`TestRollingUpgrade` from 5d96ac2b once had 22 of 19,138 writes refused, all within 0.3 s of the origin's restart, on three cores of a busy machine. That run kept no log of the origin, so the restart's duration is inferred.
+The guess was a slower start of the new origin. Measurements on three contended cores, from SIGTERM to `/readyz`:
+
+| | 5d96ac2b | a7bb9946 |
+| --- | --- | --- |
+| Restart of an idle origin, 11 times each, alternately on one directory | 0.39 to 0.55 s | 0.36 to 0.68 s |
+| CPU time of its start | 75 to 119 ms | 75 to 112 ms |
+| With a delayed start, in a fleet of that version: the longest restart without a refusal | 0.61 s | 0.72 s |
+| The shortest with refusals | 0.77 s | 0.83 s |
+
+Both versions refuse writes once a restart takes about 0.75 s, which the request timeout sets and a busy machine comes close to. The test therefore needs idle cores. Nothing was changed.
+The delayed starts gave only "the origin is unreachable". By the code, "waiting for the log's head" comes from a node that a client turns to afterwards: it has sent no write, so its hold ends after 500 ms.
