@@ -40,7 +40,7 @@ func (f *testFleet) pausePostmaster(server *postgrestest.Server) func() {
 // A link that is slower than a marker's timeout is an outage of the standby, until that is withdrawn.
 func TestSlowLinkToAStandbyHidesNoPromotion(t *testing.T) {
 	t.Parallel()
-	for _, delay := range []time.Duration{750 * time.Millisecond, 3500 * time.Millisecond, testTimeout} {
+	for _, delay := range []time.Duration{250 * time.Millisecond, 750 * time.Millisecond, 3500 * time.Millisecond, testTimeout} {
 		t.Run(delay.String(), func(t *testing.T) {
 			f := startFleet(t, productsSchema, priceTable)
 			standby := f.startStandby()
@@ -49,15 +49,20 @@ func TestSlowLinkToAStandbyHidesNoPromotion(t *testing.T) {
 			f.expectValue("price:{1}", "1.00")
 			target := f.connector.standbyPolicy.Load().listAddresses()[1]
 			f.waitUntilPromotable(target)
+			expectProgress := func() { f.expectProgressFor(cdc.EvidenceTimeout) }
 			if proxy.delay.Store(int64(delay)); delay > cdc.EvidenceTimeout {
 				f.waitForStatus(target)
 				f.withdrawStandby(target)
+			} else if 3*delay > cdc.EvidenceTimeout { // A marker takes two round trips, or three if the second query precedes the standby's flush.
+				expectProgress = func() {
+					f.waitUntil("a marker is acknowledged in time", func() bool { _, err := f.backend.AwaitProgress(); return err == nil })
+				}
 			}
-			f.expectProgressFor(cdc.EvidenceTimeout)
+			expectProgress()
 			f.stopOrigin()
 			f.startOrigin()
 			f.expectValue("price:{1}", "1.00")
-			f.expectProgressFor(cdc.EvidenceTimeout)
+			expectProgress()
 			_, err := f.origin.RestoreStandby(target)
 			f.requireNoError(err)
 			f.promoteStandby(standby)

@@ -300,6 +300,13 @@ func TestOtherReplicationClientsDelayNothing(t *testing.T) {
 	f.startClientProgram("pg_recvlogical", formatURL("pg_recvlogical"), "--start", "--slot=subscriber", "--file=-", "-o", "proto_version=1", "-o", "publication_names=lodestar")
 	f.startClientProgram("pg_receivewal", formatURL("pg_receivewal"), "--synchronous", "--directory", t.TempDir())
 	f.startClientProgram("pg_basebackup", formatURL("pg_basebackup"), "--checkpoint=fast", "--max-rate=32k", "--pgdata", t.TempDir())
+	// The paused clients have flushed no later marker, so progress alone would not show that one is listed.
+	reader, err := newSenderReader(t.Context(), f.connect())
+	f.requireNoError(err)
+	listing, err := reader.readListing(t.Context())
+	if f.requireNoError(err); len(listing.Senders.omitNames(f.config.UnpromotableStandbys)) > 0 {
+		t.Fatalf("the senders are %+v, expected only that of the standby", listing.Senders)
+	}
 	f.expectProgressFor(time.Second)
 	f.requireNoError(reports.Stop("immediate"))
 	f.expectProgressFor(cdc.EvidenceTimeout + time.Second)

@@ -41,3 +41,12 @@ where its client really was too slow for the server. The product's timeouts of 1
 `TestLaterChangesOvertakeTheBacklog` failed once on three contended cores. Its write followed 40 MB of changes, which took over 2 s to decode, so it was rightly unknown.
 It now waits until a strict read of another family has passed those transactions, which stay in the paused backlog. `TestSkippedDeleteOfARowInTheBacklogIsNoTombstone` does the same,
 because it expects an unknown write, and a slow stream would have hidden its mutant. The four mutants of both tests are still caught.
+
+## A standby behind a slow link
+
+`TestSlowLinkToAStandbyHidesNoPromotion/750ms` failed once under the race detector on busy cores, and once in 12 markers of a trial. It expected every marker within 2 s.
+The origin has one query in flight to each standby, so a marker waits for that one and its own: 1.5 s. If the standby has not flushed the marker when the second arrives, a third makes it 2.25 s.
+**The product is unchanged, and the check is weaker at that delay:** it waits for a marker in time, and checks the promotion as before. A new case of 250 ms has the strict check, and the manual states the limit.
+Overlapping queries would remove the limit, and are unbuilt.
+
+The mutant `archiverIsNoStandby` survived in the same run. Its archivers are paused, and a sender now counts only once it has flushed a recent marker, so the test caught it by chance. The test now reads the list of senders itself.
