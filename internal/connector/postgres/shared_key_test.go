@@ -10,9 +10,11 @@ import (
 
 // startHiddenRowRace commits a large transaction that inserts price:1 and is invisible, and then an update of a row outside the
 // partial index, which shares that key but no row lock. streamCommits reveals the first, and returns once the second has overtaken it.
+// The replica identity omits deleted_at, so that update is an invalidation.
 func startHiddenRowRace(t *testing.T) (f *testFleet, streamCommits func()) {
 	f = startFleet(t, `CREATE TABLE prices (id int PRIMARY KEY, sku int NOT NULL, price text, deleted_at timestamptz);
 		CREATE UNIQUE INDEX ON prices (sku) WHERE deleted_at IS NULL; INSERT INTO prices VALUES (1, 1, 'hidden', now()), (3, 3, 'other', NULL);
+		CREATE UNIQUE INDEX keyed ON prices (id, sku); ALTER TABLE prices REPLICA IDENTITY USING INDEX keyed;
 		CREATE TABLE deletes (); CREATE FUNCTION log_delete() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.deletes SELECT; RETURN NULL; END';
 		CREATE TRIGGER log_delete AFTER DELETE ON prices EXECUTE FUNCTION log_delete()`,
 		config.PostgresTable{Keys: "price:<sku>", Table: "prices", Columns: []string{"price"}, Where: "deleted_at IS NULL", Writes: config.WritesAll})

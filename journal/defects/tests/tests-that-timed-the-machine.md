@@ -50,3 +50,5 @@ The origin has one query in flight to each standby, so a marker waits for that o
 Overlapping queries would remove the limit, and are unbuilt.
 
 The mutant `archiverIsNoStandby` survived in the same run. Its archivers are paused, and a sender now counts only once it has flushed a recent marker, so the test caught it by chance. The test now reads the list of senders itself.
+
+Two mutants of overtaken commits survived there too, and in 7 of 7 repetitions. That was no matter of timing: the set-up had begun to give their table `REPLICA IDENTITY FULL`, so their tests' update was no longer an invalidation. The tests now pin an index, and catch both in 8 of 8 runs.
