@@ -134,7 +134,7 @@ func (o *output) holdAcknowledgement(s *submission, key keyDigest, result *front
 	return len(queue) > 0
 }
 
-// endRepeat removes the oldest entry of s, if it has one, and queues the acknowledgements that waited only for it. It requires o.mutex.
+// endRepeat removes the entry of s, if it has one, and queues the acknowledgements that waited only for it. It requires o.mutex.
 func (o *output) endRepeat(s *submission, key keyDigest) {
 	queue := o.order.repeats[key]
 	index := slices.IndexFunc(queue, func(entry repeatEntry) bool { return entry.submission == s })

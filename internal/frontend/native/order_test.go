@@ -126,6 +126,32 @@ func TestWritesOvertakeAReadOnlyOnce(t *testing.T) {
 	}
 }
 
+func TestAcknowledgementWaitsForEachOfConcurrentRepeats(t *testing.T) {
+	for name, firstKey := range map[string]string{"of one key": "a", "of two keys": "c"} {
+		t.Run(name, func(t *testing.T) {
+			runWithOrderFixture(t, func(_ *testing.T, f orderFixture) {
+				f.node.Put("c", "old")
+				f.node.Evict("c")
+				completeFirst, completeSecond := f.executeRequest(newRead(1, firstKey)), f.executeRequest(newRead(2, "a"))
+				for index, key := range []string{"a", "c"} {
+					f.executeRequest(newWrite(uint64(3+index), key))()
+					f.requireVersion(uint64(3+index), 2)
+				}
+				completeFirst()
+				completeFirst = f.executeHeld()
+				completeSecond()
+				completeSecond = f.executeHeld()
+				f.executeRequest(newWrite(5, "a"))()
+				completeFirst()
+				f.requireVersion(1, 2)
+				completeSecond()
+				f.requireVersion(2, 2)
+				f.requireVersion(5, 3)
+			})
+		})
+	}
+}
+
 // startListRead reads a list of "a" and "b", and returns once the node has executed the read of "a". That of "b" is a hit.
 func (f orderFixture) startListRead() (completeChild func()) {
 	f.node.Put("b", "child")

@@ -133,12 +133,13 @@ func (o *output) addCompletion(s *submission, result *frontend.Result, children 
 		o.stream.Wake()
 	}
 	isRead := s.Operation == frontend.OperationRead
-	if isRead && o.order.repeats != nil {
-		defer o.endRepeat(s, key)
-	}
 	if isRead && o.order.isOvertaken(key, result) {
+		o.endRepeat(s, key)
 		o.repeatRead(s, key, result)
 		return false
+	}
+	if isRead && o.order.repeats != nil {
+		defer o.endRepeat(s, key)
 	}
 	if s.memory != o.memory {
 		s.memory.Release(s.reservedBytes)
