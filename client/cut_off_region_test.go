@@ -1,7 +1,9 @@
 package client
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -79,5 +81,86 @@ func TestClientOfACutOffRegionUsesNodesIfNoOtherRegionHasAGateway(t *testing.T) 
 		fleet.requireServers(client, "r0-1")
 		time.Sleep(80 * time.Second)
 		fleet.requireServers(client, "r1-")
+	})
+}
+
+// startThreeRegionFleet gives each region a node and gatewayCount gateways. After cutOffRegions, only r2 is
+// ready and, if dividesDirectory, it and the others list no gateway of each other.
+func startThreeRegionFleet(t *testing.T, gatewayCount int, dividesDirectory bool) (fleet *gatewayFleet, cutOffRegions func()) {
+	fleet = &gatewayFleet{virtualFleet: startFleet(t, 3, 1)}
+	for index := range 3 * gatewayCount {
+		fleet.addNode(fmt.Sprint("r", index/gatewayCount), 10+index%gatewayCount)
+	}
+	fleet.gateways, fleet.keys = fleet.nodes[3:], fleet.putKeys(24)
+	fleet.publishPlacement(1, fleet.nodes[:3])
+	var isDivided atomic.Bool
+	isCutOff := func(node *testNode) bool { return node.GetMember().Region != "r2" }
+	for _, node := range fleet.nodes {
+		node.server.GetGateways = func() (directory []native.Gateway) {
+			for _, gateway := range fleet.gateways {
+				if !isDivided.Load() || isCutOff(gateway) == isCutOff(node) {
+					directory = append(directory, native.Gateway{Member: gateway.GetMember(), Weight: 100})
+				}
+			}
+			return directory
+		}
+	}
+	return fleet, func() {
+		isDivided.Store(dividesDirectory)
+		time.Sleep(10 * time.Second)
+		for _, node := range fleet.nodes {
+			node.SetReady(!isCutOff(node))
+		}
+	}
+}
+
+func TestClientLeavesTwoRegionsThatAreCutOffTogether(t *testing.T) {
+	for gatewayCount := 1; gatewayCount <= 3; gatewayCount++ {
+		t.Run(fmt.Sprint(gatewayCount, " gateways per region"), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				fleet, cutOffRegions := startThreeRegionFleet(t, gatewayCount, true)
+				client := fleet.connectClient(Options{Addrs: []string{"r0-10:7400"}})
+				cutOffRegions()
+				fleet.requireServers(client, "r2-1")
+			})
+		})
+	}
+}
+
+// A client's first two remote gateways are random, and both in r1 for about a fifth of the clients.
+func TestClientsTryEachListedRegion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet, cutOffRegions := startThreeRegionFleet(t, 4, false)
+		clients := make([]*Client, 30)
+		for index := range clients {
+			clients[index] = fleet.connectClient(Options{Addrs: []string{"r0-10:7400"}})
+		}
+		cutOffRegions()
+		time.Sleep(10 * time.Second)
+		for index, client := range clients {
+			if result, err := client.Get(t.Context(), fleet.keys[0]); err != nil || !strings.HasPrefix(result.Node, "r2-1") {
+				t.Errorf("client %d: Get = %+v, %v, expected an answer from a gateway of r2", index, result, err)
+			}
+		}
+	})
+}
+
+func TestOutageOfEveryRegionCausesBoundedDials(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet, _ := startThreeRegionFleet(t, 4, false)
+		client := fleet.connectClient(Options{Addrs: []string{"r0-10:7400"}})
+		fleet.requireServers(client, "r0-1")
+		for _, node := range fleet.nodes {
+			node.SetReady(false)
+		}
+		time.Sleep(50 * time.Second)
+		wasDialed := func(node *testNode) bool { return node.segmentCount.Load() > 0 }
+		if slices.ContainsFunc(fleet.nodes[:3], wasDialed) {
+			t.Error("a node got a message, expected none within a minute")
+		}
+		remoteGateways := fleet.gateways[4:]
+		if count := len(remoteGateways) - len(slices.DeleteFunc(slices.Clone(remoteGateways), wasDialed)); count < 2 || count > 3 {
+			t.Errorf("count of dialed remote gateways = %d, expected 2 or 3", count)
+		}
 	})
 }

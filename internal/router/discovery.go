@@ -89,9 +89,12 @@ func (m *monitor) discover() {
 }
 
 // queryPastGateways runs while the gateways answer and none is ready. If the cause is the log, the nodes are not ready
-// either, and thousands of clients must not dial them all. If their region is cut off, their directory lacks the other regions.
+// either, and thousands of clients must not dial them all. If the cause is a network partition, their directory lacks the regions beyond it.
 func (m *monitor) queryPastGateways() {
-	d, needsDirectory, interval := &m.discovery, m.gateways.lacksRemoteDirectory, unreadyQueryInterval
+	needsDirectory := m.gateways.isDirectoryExhausted && slices.ContainsFunc(m.shards[:m.shardCount], func(s *shard) bool {
+		return s.placement != nil && slices.ContainsFunc(s.placement.Regions, func(r placement.Region) bool { return m.isUnlistedRemoteRegion(r.Name) })
+	})
+	d, interval := &m.discovery, unreadyQueryInterval
 	if needsDirectory {
 		interval = d.remoteQueryInterval
 	}
@@ -106,11 +109,15 @@ func (m *monitor) queryPastGateways() {
 	if m.mayLeaveGateways() {
 		m.addRandomSeed(known.Nodes)
 	}
-	remoteNodes := slices.DeleteFunc(slices.Clone(known.Nodes), func(node placement.Node) bool { return node.Region == m.region })
+	remoteNodes := slices.DeleteFunc(slices.Clone(known.Nodes), func(node placement.Node) bool { return !m.isUnlistedRemoteRegion(node.Region) })
 	if needsDirectory && len(remoteNodes) > 0 {
 		m.addRandomSeed(remoteNodes)
 		m.addConfiguredSeeds()
 	}
+}
+
+func (m *monitor) isUnlistedRemoteRegion(name string) bool {
+	return name != m.region && !m.gateways.isRegionListed(name)
 }
 
 // mayLeaveGateways reports whether a ready node is preferred to gateways that are not ready.

@@ -58,8 +58,8 @@ type gatewayTable struct {
 
 	directory native.Directory
 	digest    uint32
-	// lacksRemoteDirectory is true if the router needs a gateway of another region, and directory lists none.
-	lacksRemoteDirectory bool
+	// isDirectoryExhausted is true if the router needs a gateway of another region, and directory lists no further one to try.
+	isDirectoryExhausted bool
 	// announcement is set if this router is a gateway's.
 	announcement *native.Gateway
 	// These are the latest times at which any gateway was responsive, a local one was ready, and none was.
@@ -102,6 +102,10 @@ func (t *gatewayTable) isListed(member wire.Member) bool {
 	return slices.ContainsFunc(t.directory, func(gateway native.Gateway) bool { return gateway.Member == member })
 }
 
+func (t *gatewayTable) isRegionListed(name string) bool {
+	return slices.ContainsFunc(t.directory, func(gateway native.Gateway) bool { return gateway.Member.Region == name })
+}
+
 func (m *monitor) setDirectory(directory native.Directory) {
 	previous := m.gateways
 	m.gateways.directory, m.gateways.digest = directory, directory.ComputeDigest()
@@ -128,18 +132,28 @@ func (m *monitor) listUnlinkedGateways(isLocal bool) (unlinked []native.Gateway)
 	return unlinked
 }
 
-// linkGateway dials a gateway that has no link, chosen by weight, and reports whether there was one.
-func (m *monitor) linkGateway(isLocal bool) bool {
+// listRemoteCandidates returns the gateways of other regions to try while none is ready. Regions fail
+// as a whole, so past minGatewayLinkCount connections it returns only those of regions without one.
+func (m *monitor) listRemoteCandidates(connectedCount int) []native.Gateway {
+	return slices.DeleteFunc(m.listUnlinkedGateways(false), func(gateway native.Gateway) bool {
+		return connectedCount >= minGatewayLinkCount && slices.ContainsFunc(m.links, func(l *link) bool {
+			return l.role == roleGateway && l.duty != dutyRetired && l.IsConnected() && l.member.Region == gateway.Member.Region
+		})
+	})
+}
+
+// linkGateway dials one of candidates, chosen by weight, and reports whether there was one.
+func (m *monitor) linkGateway(candidates []native.Gateway) bool {
 	var chosen wire.Member
 	totalWeight := 0
-	for _, gateway := range m.listUnlinkedGateways(isLocal) {
+	for _, gateway := range candidates {
 		totalWeight += int(gateway.Weight) + 1
 		if m.config.Random.IntN(totalWeight) <= int(gateway.Weight) {
 			chosen = gateway.Member
 		}
 	}
 	if totalWeight > 0 {
-		m.addLink(roleGateway, chosen).isStandIn = m.countGateways(isLocal).connected >= minGatewayLinkCount
+		m.addLink(roleGateway, chosen).isStandIn = m.countGateways(chosen.Region == m.region).connected >= minGatewayLinkCount
 	}
 	return totalWeight > 0
 }
@@ -204,11 +218,11 @@ func (m *monitor) updateGateways() {
 	// A local gateway that answers, even if it is not ready, keeps the router from the nodes.
 	usesRemote := m.now.Sub(t.localReadyAt) < remoteGatewayDuration || t.mode == modeGateways && local.connected > local.stalled
 	isRemoteDue := usesRemote && (local.connected == 0 || m.now.Sub(t.localReadyAt) >= t.remoteDelay)
-	needsRemote := isRemoteDue && local.ready+remote.ready+remote.starting == 0 && remote.connected < minGatewayLinkCount
-	if needsRemote && m.linkGateway(false) {
+	needsRemote := isRemoteDue && local.ready+remote.ready+remote.starting == 0
+	if needsRemote && m.linkGateway(m.listRemoteCandidates(remote.connected)) {
 		remote.starting++
 	}
-	t.lacksRemoteDirectory = needsRemote && !slices.ContainsFunc(t.directory, func(gateway native.Gateway) bool { return gateway.Member.Region != m.region })
+	t.isDirectoryExhausted = needsRemote && remote.starting == 0
 	if !t.isLarge && local.spare > minGatewayLinkCount {
 		local.surplus.duty = dutyRetired
 	}
@@ -255,7 +269,7 @@ func (m *monitor) addLocalGateways(local *gatewayCounts) {
 		m.tickAt = min(m.tickAt, dueAt)
 		return
 	}
-	for needsLink() && m.linkGateway(true) {
+	for needsLink() && m.linkGateway(m.listUnlinkedGateways(true)) {
 		local.starting++
 	}
 }
