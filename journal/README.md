@@ -185,6 +185,7 @@
 | [empty-replaced-log-host.md](defects/log/empty-replaced-log-host.md) | An empty replaced log host let an old disk prove a stale head |
 | [forgotten-vote-elects-two-leaders.md](defects/log/forgotten-vote-elects-two-leaders.md) | One rolled-back log disk gave two leaders |
 | [exchange-of-votes-stops-the-log.md](defects/log/exchange-of-votes-stops-the-log.md) | The log stopped while the spare took or returned a vote |
+| [two-crashes-beside-a-spare.md](defects/log/two-crashes-beside-a-spare.md) | After two crashes beside a spare, the log needs both replicas back |
 | [stalled-spare-is-promoted.md](defects/log/stalled-spare-is-promoted.md) | A spare with a stalled disk stopped every write |
 | [stop-record-blocks-other-ports.md](defects/log/stop-record-blocks-other-ports.md) | After a clean stop, `up` on other ports never started |
 | [wiped-witness-waits.md](defects/log/wiped-witness-waits.md) | A witness that restarted in a new directory kept the log waiting |
@@ -356,6 +357,7 @@
 | --- | --- |
 | [burst-taken-for-overload.md](defects/routing/burst-taken-for-overload.md) | A starved Go client took one burst for an overload |
 | [client-stayed-in-a-cut-off-region.md](defects/routing/client-stayed-in-a-cut-off-region.md) | Go clients stayed on a cut-off region's gateway |
+| [client-stayed-in-two-cut-off-regions.md](defects/routing/client-stayed-in-two-cut-off-regions.md) | Go clients stayed in two regions that were cut off together |
 | [first-call-with-shards.md](defects/routing/first-call-with-shards.md) | A new client refused other shards' keys |
 | [gateway-address-without-map.md](defects/routing/gateway-address-without-map.md) | A gateway address never led to the nodes |
 | [gateway-early-write-timeout.md](defects/routing/gateway-early-write-timeout.md) | A gateway ended writes early |
@@ -388,6 +390,7 @@
 | [mget-error-as-value.md](defects/protocols/mget-error-as-value.md) | rueidis returned the text of a refusal as a value |
 | [native-input-overwritten.md](defects/protocols/native-input-overwritten.md) | A native read returned another key's value |
 | [native-reply-order.md](defects/protocols/native-reply-order.md) | A gateway returned a lower version after a higher one on a Go client's connection |
+| [concurrent-repeats-held-no-acknowledgement.md](defects/protocols/concurrent-repeats-held-no-acknowledgement.md) | A second repeated read held no acknowledgement |
 | [phpredis-error-is-false.md](defects/protocols/phpredis-error-is-false.md) | phpredis returns false for a refusal, as for an absent key |
 | [pipelined-write-overtaken.md](defects/protocols/pipelined-write-overtaken.md) | A pipelined write behind a read was overtaken by the next write |
 | [reads-between-pipelined-writes.md](defects/protocols/reads-between-pipelined-writes.md) | Reads between pipelined writes each took a round trip |
