@@ -111,7 +111,7 @@ func (s *settingsStore) saveSelected(history *cdc.History) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch s.history = history; {
-	case s.local.Revision != s.stored.Revision && s.local.hasSameValues(s.stored):
+	case s.encoded != nil && s.local.hasSameValues(s.stored): // A new revision would supersede another replica's edit.
 	case s.isLocalSelected():
 		return s.saveLocalAsStored()
 	default:

@@ -64,3 +64,38 @@ func TestTakeoverAppliesAnEditUnlessAReloadFollowedIt(t *testing.T) {
 		})
 	}
 }
+
+// restartWithEditActiveFirst restarts both replicas with a file whose value is the column id, and returns the value column that is then in force.
+func (f *testFleet) restartWithEditActiveFirst(active, standby *testReplica) string {
+	f.config = f.buildNameConfig()
+	f.config.Tables[0].ValueColumn = "id"
+	active.stop()
+	f.waitUntilActive(standby)
+	active = f.waitUntilEligible(f.startReplica(0))
+	standby.stop()
+	f.waitUntilActive(active)
+	return f.connector.mappings.Load().families[0].ValueColumn
+}
+
+func TestTakeoverWithTheMappingsInForceKeepsAnotherReplicasEdit(t *testing.T) {
+	f := newFleet(t, productsSchema)
+	f.execute("UPDATE products SET name = 'first' WHERE id = 1")
+	first, second := f.startReplicas()
+	f.config = f.buildNameConfig()
+	f.requireNoError(first.Reload(t.Context(), f.config))
+	f.waitUntilSettingsAreReplicated(first, second)
+	f.requireNoError(second.Reload(t.Context(), f.config))
+	if column := f.restartWithEditActiveFirst(first, second); column != "id" {
+		t.Fatalf("the value column is %s, expected id", column)
+	}
+	f.expectValue("price:{1}", "1")
+}
+
+func (f *testFleet) waitUntilSettingsAreReplicated(active, standby *testReplica) {
+	expected, err := active.connector.settings.store.LoadBackendConfig()
+	f.requireNoError(err)
+	f.waitUntil("the standby has the settings in force", func() bool {
+		encoded, err := standby.connector.settings.store.LoadBackendConfig()
+		return err == nil && slices.Equal(encoded, expected)
+	})
+}
