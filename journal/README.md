@@ -224,6 +224,7 @@
 | [lagging-report-lowered-the-epoch.md](defects/origin/lagging-report-lowered-the-epoch.md) | A lagging log replica could lower a run's epoch |
 | [start-on-an-unfinished-copy.md](defects/origin/start-on-an-unfinished-copy.md) | A refused start changed an unfinished copy |
 | [rolling-restart-dropped-an-edit.md](defects/origin/rolling-restart-dropped-an-edit.md) | A rolling restart dropped an edit of the mappings |
+| [create-log-undid-a-reload.md](defects/origin/create-log-undid-a-reload.md) | create-log brought back the mappings from before a reload |
 | [takeover-undid-a-reload.md](defects/origin/takeover-undid-a-reload.md) | A takeover brought back the mappings from before a reload |
 | [versions-after-a-fast-clock.md](defects/origin/versions-after-a-fast-clock.md) | Versions fell after two runs of create-log within the clocks' skew |
 | [versions-after-hidden-records.md](defects/origin/versions-after-hidden-records.md) | Versions fell, or passed 2^53, after create-log |

@@ -72,7 +72,11 @@ func readStoreState(fleet *config.Fleet, directory string) (state State, _ error
 		wasStandby, err := store.WasStandby()
 		laterFile, fileErr := store.FindLaterFile()
 		state = State{LogID: store.GetLogID(), IsComplete: store.IsComplete(), Epoch: uint64(epoch), WasStandby: wasStandby, LastIndex: store.GetCommitted(), LaterFile: laterFile}
-		return errors.Join(epochErr, err, fileErr)
+		var configErr error
+		if provisioner := connector.FindProvisioner(&fleet.Origin); provisioner != nil && len(fleet.Origin.Replicas) > 1 {
+			state.ConfigConflict, configErr = provisioner.DescribeConfigConflict(store)
+		}
+		return errors.Join(epochErr, err, fileErr, configErr)
 	})
 	return state, err
 }

@@ -13,6 +13,7 @@ import (
 	"example.com/lodestar/internal/connector"
 	"example.com/lodestar/internal/format/snapshot"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/rowstore"
 )
 
 const restoreHint = "to restore a backup, and lose the writes since, add --restore-backup"
@@ -25,7 +26,12 @@ type SeenIndex struct {
 }
 
 // checkLaterState returns an error if a file of a simulated origin's store, or one of seen, shows that the store is outdated.
+// With a database, it returns one if either the stored settings or the config file are outdated, since nothing shows which.
 func (r *Replacement) checkLaterState(fleet *config.Fleet, storeName string, store *State, seen []SeenIndex) error {
+	if store.ConfigConflict != "" {
+		return fmt.Errorf("%s has other mappings or unpromotable_standbys than its config file: if that has missed a reload, correct it and restart the replica; "+
+			"if the store is outdated, empty every origin replica's directory and add --adopt-slot\n%s", storeName, store.ConfigConflict)
+	}
 	if r.RestoresBackup || connector.FindProvisioner(&fleet.Origin) != nil {
 		return nil
 	}
@@ -45,11 +51,15 @@ func (r *Replacement) checkLaterState(fleet *config.Fleet, storeName string, sto
 
 // CheckLaterState is checkLaterState for the stopped origin in directory. It adds to seen the snapshots of the cache nodes in the fleet's data root.
 func (r *Replacement) CheckLaterState(fleet *config.Fleet, directory string, seen []SeenIndex) error {
-	if r.RestoresBackup || connector.FindProvisioner(&fleet.Origin) != nil {
+	hasDatabase := connector.FindProvisioner(&fleet.Origin) != nil
+	if hasDatabase && len(fleet.Origin.Replicas) <= 1 || !hasDatabase && r.RestoresBackup {
 		return nil
 	}
 	store, err := readStoreState(fleet, directory)
-	if err != nil {
+	switch {
+	case hasDatabase && (err == nil || errors.Is(err, rowstore.ErrNoDatabase)):
+		return r.checkLaterState(fleet, directory, &store, nil)
+	case err != nil:
 		return fmt.Errorf("read the origin in %s, which must be stopped: %w", directory, err)
 	}
 	entries, err := os.ReadDir(fleet.GetDataRoot())

@@ -83,6 +83,8 @@ type State struct {
 	LastIndex keyspace.Index `json:"last_index,string"`
 	// LaterFile is the result of rowstore.Store.FindLaterFile.
 	LaterFile string `json:"later_file,omitempty"`
+	// ConfigConflict is the result of cdc.Provisioner.DescribeConfigConflict, with origin replicas.
+	ConfigConflict string `json:"config_conflict,omitempty"`
 }
 
 // isAheadOf orders the complete stores of one log.

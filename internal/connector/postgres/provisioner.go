@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,6 +12,7 @@ import (
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/origin/cdc"
+	"example.com/lodestar/internal/origin/rowstore"
 )
 
 // Provisioner implements cdc.Provisioner.
@@ -34,6 +36,19 @@ func (p Provisioner) CheckUnclaimed(ctx context.Context) error {
 			"if no fleet needs the slot, release it with lodestar postgres-setup --drop-slot", cdc.ErrClaimed, p.Config.GetSlot())
 	}
 	return err
+}
+
+// DescribeConfigConflict implements cdc.Provisioner.
+func (p Provisioner) DescribeConfigConflict(store *rowstore.Store) (string, error) {
+	s := &settingsStore{store: store, logger: slog.Default(), hasReplicas: true}
+	if err := errors.Join(s.loadPreviousLocal(), s.loadStored()); err != nil {
+		return "", err
+	}
+	if s.local = s.buildLocal(p.Config, false); s.isLocalSelected() || s.local.hasSameValues(s.stored) {
+		return "", nil
+	}
+	s.local.Revision, s.stored.Revision = 0, 0
+	return fmt.Sprintf("The store has:\n%s\nThe config file has:\n%s", s.stored.encode(), s.local.encode()), nil
 }
 
 // ReserveVersions implements cdc.Provisioner.

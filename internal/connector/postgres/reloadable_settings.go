@@ -20,7 +20,7 @@ import (
 type reloadableSettings struct {
 	// Revision is random for each change of the settings in force. In those of a config file, it
 	// is the revision that was in force when an edit was first read, and 0 if no edit is known.
-	Revision             int64                  `toml:"revision"`
+	Revision             int64                  `toml:"revision,omitempty"`
 	UnpromotableStandbys []string               `toml:"unpromotable_standbys,omitempty"`
 	Tables               []config.PostgresTable `toml:"tables"`
 }
@@ -57,6 +57,13 @@ type settingsStore struct {
 
 // loadLocal takes the settings with which the process has started.
 func (s *settingsStore) loadLocal(settings *config.Postgres) error {
+	if err := s.loadPreviousLocal(); err != nil {
+		return err
+	}
+	return s.replaceLocal(settings, func() bool { return false })
+}
+
+func (s *settingsStore) loadPreviousLocal() error {
 	encoded, err := s.store.LoadLocalConfig()
 	if err != nil {
 		return fmt.Errorf("load the mappings of the previous start: %w", err)
@@ -65,7 +72,17 @@ func (s *settingsStore) loadLocal(settings *config.Postgres) error {
 		s.logger.Warn("ignoring the damaged record of the previous start's mappings", "error", err)
 		s.local = reloadableSettings{}
 	}
-	return s.replaceLocal(settings, func() bool { return false })
+	return nil
+}
+
+// buildLocal returns the successor of s.local for a config file with settings.
+func (s *settingsStore) buildLocal(settings *config.Postgres, appliesNow bool) reloadableSettings {
+	next := reloadableSettings{s.local.Revision, slices.Clone(settings.UnpromotableStandbys), slices.Clone(settings.Tables)}
+	// The file of a replica with an empty directory may be of any age.
+	if appliesNow || len(s.local.Tables) > 0 && !next.hasSameValues(s.local) {
+		next.Revision = s.stored.Revision
+	}
+	return next
 }
 
 // replaceLocal takes the settings of the config file. On the active replica they count as an edit even if they are unchanged.
@@ -75,11 +92,8 @@ func (s *settingsStore) replaceLocal(settings *config.Postgres, isActive func() 
 	if err := s.loadStored(); err != nil {
 		return err
 	}
-	next, appliesNow := reloadableSettings{s.local.Revision, slices.Clone(settings.UnpromotableStandbys), slices.Clone(settings.Tables)}, isActive()
-	// The file of a replica with an empty directory may be of any age.
-	if appliesNow || len(s.local.Tables) > 0 && !next.hasSameValues(s.local) {
-		next.Revision = s.stored.Revision
-	}
+	appliesNow := isActive()
+	next := s.buildLocal(settings, appliesNow)
 	if encoded := next.encode(); s.hasReplicas && !bytes.Equal(encoded, s.local.encode()) {
 		if err := s.store.SaveLocalConfig(encoded); err != nil {
 			return fmt.Errorf("save the mappings of the config file: %w", err)

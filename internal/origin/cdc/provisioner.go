@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/origin/rowstore"
 )
 
 // ErrClaimed marks a change stream that an earlier log of this fleet, or another fleet, has used.
@@ -18,6 +19,8 @@ type Provisioner interface {
 	CreateStore(fs vfs.FS, directory string, start keyspace.Index) error
 	// CheckUnclaimed returns an error that wraps ErrClaimed unless a new fleet may use the change stream. It changes nothing.
 	CheckUnclaimed(ctx context.Context) error
+	// DescribeConfigConflict returns how the config file differs from the replicated settings in store, or "" unless a start would keep those.
+	DescribeConfigConflict(store *rowstore.Store) (string, error)
 	// ReserveVersions returns an index above every version that an earlier log of the database has assigned. It changes nothing in
 	// directory, which may be lost or an old copy. The caller renumbers or creates that, which drops the State, and then calls finish.
 	// It refuses a change stream that directory does not own, unless isAdopting states that directory replaces the owner's.

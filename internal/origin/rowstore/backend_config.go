@@ -2,7 +2,7 @@ package rowstore
 
 import "github.com/cockroachdb/pebble/v2"
 
-// backendConfigKey holds the backend's settings that are in force in all replicas. Renumber deletes it.
+// backendConfigKey holds the backend's settings that are in force in all replicas.
 var backendConfigKey = []byte("g")
 
 // localConfigFileName holds the backend's settings as this replica last read them. It is not replicated, and outlasts the database.

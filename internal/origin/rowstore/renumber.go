@@ -11,7 +11,7 @@ import (
 )
 
 // Renumber makes the stopped origin in directory number its records above start, and
-// deletes its backend's state and settings. BindLog must follow. A store that is not yet bound to a
+// deletes its backend's state. BindLog must follow. A store that is not yet bound to a
 // log, or whose rows are the only copy of the data, is left unchanged.
 func Renumber(fs vfs.FS, directory string, shard keyspace.Shard, start keyspace.Index) (err error) {
 	s, err := openReadOnlyStore(fs, directory, Options{Logger: slog.Default()})
@@ -32,6 +32,5 @@ func Renumber(fs vfs.FS, directory string, shard keyspace.Shard, start keyspace.
 	return s.commitBatch(batch, pebble.Sync, errors.Join(
 		batch.Set(appliedKey, appendIndex(nil, max(s.committed, start)), nil),
 		batch.Delete(stateKey, nil),
-		batch.Delete(backendConfigKey, nil),
 	))
 }

@@ -4,7 +4,7 @@
 - **Symptom:** a standby was paused during `lodestar reload`, and was ready again afterwards. After its takeover `STRICT` returned the former column's value as fresh, and `SET` wrote to that column.
 - **Cause:** the mappings lived only in each process's memory, so a takeover took an older value for a change. `unpromotable_standbys` had the same fault.
 - **Fix:** both are replicated with a random revision, which each reload at the active replica replaces. Each replica keeps in `local-config-v1` what it last read from its file, and the revision that was in force when that last changed.
-  A takeover applies the file's settings only if that revision is still in force. `reload` returns once the log has the change. `create-log` deletes the replicated copy, so that no backup's mappings return.
+  A takeover applies the file's settings only if that revision is still in force. `reload` returns once the log has the change. `create-log` at first deleted the replicated copy, [which undid a reload](create-log-undid-a-reload.md).
 - **Rejected:**
   - Making a standby with other mappings unready: it costs the failover, and a rolling restart could never apply an edit.
   - Reading the file again at the takeover: it applies an edit for which the database is not yet set up, and a lost host's file was never edited.
