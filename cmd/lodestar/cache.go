@@ -102,6 +102,7 @@ func (c *cacheCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	process.Loop.Do(node.ScheduleSnapshotReport)
 	otherShards := followLogs(process, node)
 	server.attachNode(node, plan.TLSBytes, resp.Options{Shedder: node.GetShedder(), CountRefusals: node.CountRefusals, GetStatistics: node.GetStatistics, Shard: fleet.GetShard(), OtherShards: otherShards})
 	server.native.CoreCount = runtime.GOMAXPROCS(0)

@@ -1,13 +1,32 @@
 package cache
 
 import (
+	"time"
+
 	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/cache/fill"
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/format/snapshot"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/network/rpc"
 )
+
+// snapshotReportDelay spares an ordinary start, which has a head by then, a second read of the change files.
+const snapshotReportDelay = 500 * time.Millisecond
+
+// ScheduleSnapshotReport has a node that finds no log report how far its snapshots reach, so that create-log can refuse an outdated store. It runs in a turn.
+func (n *Node) ScheduleSnapshotReport() {
+	n.env.After(snapshotReportDelay, func() {
+		if n.log.GetID() != 0 {
+			return
+		}
+		var index keyspace.Index
+		n.env.Go(func() {
+			index = snapshot.FindHighestIndex(n.options.FS, n.options.getSnapshotDirectory(), n.options.Shard)
+		}, func() { n.log.ReportSnapshotIndex(index) })
+	})
+}
 
 // logHost passes the log's events to the parts of a node. It implements logconsumer.Host.
 type logHost struct{ *Node }

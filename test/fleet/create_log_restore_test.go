@@ -47,15 +47,22 @@ func TestCreateLogRestoresABackupOnlyOnRequestAndReusesNoVersion(t *testing.T) {
 	f.launchMachines(origin)
 	operator, err := config.OperatorFlags{FileFlags: config.FileFlags{Config: f.configPath}}.Load()
 	requireSuccess(t, err)
-	// At the second restore, the backup is also of an earlier log.
-	for range 2 {
+	// From the second restore on, the backup is also of an earlier log. At the third, only the node's snapshots show the later state.
+	for _, restartsNode := range []bool{false, false, true} {
 		lostVersion := f.writeValue("a", "20")
 		waitUntil(t, "the node has applied the write", func() bool {
 			node := operator.NewStatusClient().FetchProcess(t.Context(), status.Member{HTTPAddr: f.selectMachines("node")[0].HTTPAddr}, false)
 			return node.State == status.StateReady && node.Cache.LogHead+1 >= lostVersion && node.Cache.LogLagRecords == 0
 		})
+		node := f.selectMachines("node")[0]
+		if restartsNode {
+			node.child.stopWithSignal(syscall.SIGTERM, "") // It saves its snapshots.
+		}
 		f.killMachines(origin)
 		f.loseVolumes(f.selectMachines("log")...)
+		if restartsNode {
+			f.launchMachines(node)
+		}
 		restoreDirectory(t, origin.directory, backup)
 		f.launchMachines(origin)
 		waitUntil(t, "the node has connected to an empty log replica", func() bool {

@@ -68,21 +68,7 @@ func (r *Replacement) CheckLaterState(fleet *config.Fleet, directory string, see
 	}
 	for _, entry := range entries {
 		snapshots := snapshot.GetDirectory(vfs.Default, filepath.Join(fleet.GetDataRoot(), entry.Name()))
-		seen = append(seen, SeenIndex{findSnapshotIndex(snapshots, fleet.GetShard()), "a snapshot in " + snapshots})
+		seen = append(seen, SeenIndex{snapshot.FindHighestIndex(vfs.Default, snapshots, fleet.GetShard()), "a snapshot in " + snapshots})
 	}
 	return r.checkLaterState(fleet, directory, &store, seen)
-}
-
-// findSnapshotIndex returns the highest index of shard in the snapshots in directory, or 0. It skips those that it cannot read, as a node does.
-func findSnapshotIndex(directory string, shard keyspace.Shard) (highest keyspace.Index) {
-	partitions, _ := snapshot.ListPartitions(vfs.Default, directory)
-	for partition := range partitions {
-		if reader, err := snapshot.Open(vfs.Default, directory, partition); err == nil {
-			if offset := reader.Header.Offset; offset.LogID.CheckShard(shard) == nil {
-				highest = max(highest, reader.Changes.FindThrough(offset.Index))
-			}
-			_ = reader.Close()
-		}
-	}
-	return highest
 }

@@ -65,6 +65,8 @@ type Consumer struct {
 	head      keyspace.Index
 	trimPoint keyspace.Index
 	retention time.Duration
+	// snapshotIndex is the argument of ReportSnapshotIndex, or 0.
+	snapshotIndex keyspace.Index
 
 	subscriptionID uint64
 	// replayDeadline is replayTimeout after the latest records.
@@ -102,6 +104,7 @@ func (l *Consumer) Start(env rpc.Env, host Host, options Options) {
 		r.link = rpc.NewLink(l.env, address, rpc.LinkCallbacks{
 			OnConnect: func() {
 				r.firstLeaseQueryID = 0
+				l.sendSnapshotIndex(r)
 				if r == l.source {
 					l.host.Resubscribe()
 					l.host.SendHeartbeat()
@@ -143,6 +146,21 @@ func (l *Consumer) Subscribe(partitions []keyspace.Partition, through keyspace.I
 	l.subscriptionID++
 	l.through = through
 	l.source.link.Send(&wire.Subscribe{ID: l.subscriptionID, After: keyspace.Offset{LogID: l.id, Index: through}, Partitions: partitions})
+}
+
+// ReportSnapshotIndex tells each replica, until the first head, that the node's snapshots reach index.
+func (l *Consumer) ReportSnapshotIndex(index keyspace.Index) {
+	l.snapshotIndex = index
+	for _, r := range l.replicas {
+		l.sendSnapshotIndex(r)
+	}
+}
+
+// sendSnapshotIndex subscribes to no partition, which would end a subscription after the first head.
+func (l *Consumer) sendSnapshotIndex(to *replica) {
+	if l.id == 0 && l.snapshotIndex > 0 {
+		to.link.Send(&wire.Subscribe{After: keyspace.Offset{Index: l.snapshotIndex}})
+	}
 }
 
 // SendHeartbeat sends heartbeat to the source.
