@@ -135,7 +135,7 @@ func (s *stream) HandleMarker(marker *cdc.AppliedMarker) (cdc.MarkerResult, erro
 }
 
 // AwaitReplicated implements cdc.Stream.
-func (*stream) AwaitReplicated(cdc.Sequence) error { return nil }
+func (*stream) AwaitReplicated(_, _ cdc.Sequence) error { return nil }
 
 // RecordContinuity implements cdc.Stream.
 func (*stream) RecordContinuity() error { return nil }

@@ -81,7 +81,7 @@ func (d *decoder) handleMessage(ctx context.Context, data []byte) error {
 			return d.handleOwnMessage(strings.Fields(string(message.Content)))
 		}
 	case *pglogrepl.CommitMessage:
-		return d.commitTransaction(ctx)
+		return d.commitTransaction(ctx, message.TransactionEndLSN)
 	case *pglogrepl.StreamStartMessageV2:
 		d.startStreamBlock(transactionID(message.Xid))
 	case *pglogrepl.StreamStopMessageV2:
@@ -131,8 +131,9 @@ func (d *decoder) setPosition(commitLSN pglogrepl.LSN, commitTime time.Time) err
 	return d.sink.SetPosition(d.current.Transaction, cdc.Position{Sequence: cdc.Sequence(commitLSN), Stamp: commitTime.UnixMicro()})
 }
 
-func (d *decoder) commitTransaction(ctx context.Context) error {
+func (d *decoder) commitTransaction(ctx context.Context, endLSN pglogrepl.LSN) error {
 	t := d.current
+	t.EndSequence = cdc.Sequence(endLSN)
 	if d.current = nil; !t.isMarker && !t.HasWrites() && t.observations.isEmpty() {
 		d.sink.Abort(t.Transaction)
 		return nil

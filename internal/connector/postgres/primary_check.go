@@ -34,7 +34,7 @@ func (s *session) BeginConfirmation() cdc.Confirmation {
 
 // AwaitReplicated implements cdc.Stream. No commit gets a record, and so reaches a reader, before every promotable standby has it.
 // That delays no request by more than a standby's round trip, since each waits for a later marker there.
-func (s *stream) AwaitReplicated(anchor cdc.Sequence) error {
+func (s *stream) AwaitReplicated(anchor, end cdc.Sequence) error {
 	monitor, history := s.session.standbys, s.session.core.History
 	if monitor == nil || anchor <= history.GetCursor().Anchor.Sequence {
 		return nil
@@ -47,7 +47,7 @@ func (s *stream) AwaitReplicated(anchor cdc.Sequence) error {
 		}
 		monitor.wakePollers()
 	}
-	lsn := pglogrepl.LSN(anchor) + 1 // The anchor is where its commit record starts.
+	lsn := pglogrepl.LSN(end) // The anchor is where the commit record starts, and a standby can flush a part of a record.
 	for keepaliveAt := time.Now(); !monitor.serveUnconstrained(lsn) && monitor.awaitLSN(s.session.ctx, lsn, time.Now().Add(cdc.IdleMarkerInterval)) != nil; {
 		if s.session.ctx.Err() != nil {
 			return cdc.ErrDisconnected

@@ -3,6 +3,8 @@ package postgres
 import (
 	"testing"
 
+	"github.com/jackc/pglogrepl"
+
 	"example.com/lodestar/internal/keyspace"
 )
 
@@ -41,5 +43,21 @@ func TestCommitThatAPromotableStandbyLacksGetsNoRecord(t *testing.T) {
 			f.expectValue("price:{2}", "99.00")
 			f.expectGapCount(0)
 		})
+	}
+}
+
+// A standby's flush position can be inside a record. One that joins must reach servedLSN, which is also what an awaited one must flush.
+func TestServedPositionIsTheEndOfTheCommitRecord(t *testing.T) {
+	const minCommitRecordBytes = 32 // The record's header and the commit's time.
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{2}", "2.00")
+	f.waitUntilListed(0)
+	f.execute("UPDATE products SET price = 99 WHERE id = 2")
+	f.expectValue("price:{2}", "99.00")
+	s := f.connector.session.Load()
+	f.stopOrigin()
+	start := pglogrepl.LSN(s.core.History.GetCursor().Anchor.Sequence)
+	if served := s.standbys.servedLSN; served < start+minCommitRecordBytes {
+		t.Errorf("servedLSN is %v, expected the end of the commit record that starts at %v", served, start)
 	}
 }

@@ -53,7 +53,7 @@ func (d *decoder) commitStream(ctx context.Context, commit *pglogrepl.StreamComm
 	if err := d.setPosition(commit.CommitLSN, commit.CommitTime); err != nil {
 		return err
 	}
-	return d.commitTransaction(ctx)
+	return d.commitTransaction(ctx, commit.TransactionEndLSN)
 }
 
 // ListAborted implements cdc.Stream.

@@ -37,6 +37,8 @@ type applier struct {
 
 	// anchor is ahead of the history's by batch.
 	anchor Position
+	// anchorEnd is the EndSequence of anchor, or 0 until the stream has advanced that.
+	anchorEnd Sequence
 	// received is that of the last transaction from the queue.
 	received Sequence
 	// pending holds the received transactions that are not yet in batch, in the order of their commits.
@@ -201,7 +203,7 @@ func (a *applier) applyThroughMarker(m *marker, t *Transaction) error {
 	if err := a.renewAbsentKeys(t, m); err != nil {
 		return err
 	}
-	a.anchor, a.hasMarker = t.position, true
+	a.anchor, a.anchorEnd, a.hasMarker = t.position, t.EndSequence, true
 	return nil
 }
 
@@ -236,7 +238,7 @@ func (a *applier) commitChanges() error {
 
 // saveBatch commits the batch together with the cursor, and publishes its records.
 func (a *applier) saveBatch() error {
-	if err := a.stream.AwaitReplicated(a.anchor.Sequence); err != nil {
+	if err := a.stream.AwaitReplicated(a.anchor.Sequence, a.anchorEnd); err != nil {
 		return err
 	}
 	if err := a.history.saveChanges(a.batch.changes, a.buildCursor()); err != nil {

@@ -115,7 +115,7 @@ func (a *applier) addChange(t *Transaction, family *Family, change origin.Write,
 		}
 	}
 	if t.position.Sequence > a.anchor.Sequence {
-		a.anchor = t.position
+		a.anchor, a.anchorEnd = t.position, t.EndSequence
 	}
 	if change.IsDelete {
 		a.history.deleteCount++

@@ -153,8 +153,8 @@ type Stream interface {
 	// HandleMarker advances the recoveries of families.
 	HandleMarker(marker *AppliedMarker) (MarkerResult, error)
 	// AwaitReplicated precedes the saving of a cursor with this anchor. It may wait until a failover of the database could not lose that commit.
-	// An anchor after the History's shows that the server continues the history.
-	AwaitReplicated(anchor Sequence) error
+	// An anchor after the History's shows that the server continues the history. end is then the EndSequence of its transaction.
+	AwaitReplicated(anchor, end Sequence) error
 	// RecordContinuity is called once the session's first marker is saved, which shows that its server continues the history.
 	RecordContinuity() error
 	// SendKeepalive is called every KeepaliveInterval.

@@ -14,7 +14,7 @@ type savingStream struct {
 	onSave func()
 }
 
-func (s savingStream) AwaitReplicated(Sequence) error {
+func (s savingStream) AwaitReplicated(_, _ Sequence) error {
 	s.onSave()
 	return ErrDisconnected
 }

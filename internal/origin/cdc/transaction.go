@@ -30,6 +30,8 @@ type Transaction struct {
 	ID TransactionID
 	// Details belongs to the connector, for Stream.CheckTransactions.
 	Details any
+	// EndSequence is where its commit ends in the database's log. The connector may set it before Sink.Commit, for Stream.AwaitReplicated.
+	EndSequence Sequence
 
 	sink     *Sink
 	position Position
