@@ -13,7 +13,7 @@ A host also left the set on its own word that it was a primary of an earlier tim
 | A host is exempt only after it replied as the followed primary, or after a withdrawal. | Timeline numbers do not order promotions on servers that cannot see each other. |
 | An exempt host that replies as a primary of a later timeline than its own last one is awaited again. | Only a promotion raises that number. |
 | A withdrawal ends at a receiver that started after it. | The receiver's age is a duration on the standby's clock, so no two clocks are compared. A process ID made a connection that the origin had not yet seen look new. |
-| A name is unlisted if more of its senders stream than hosts can have it. A host without a current reply can have any name. | The count has no false positive while names stay the same, so a record can be lasting without harming maintenance. |
+| A name is unlisted if more of its senders stream than hosts can have it. A host can have any name until a query of it has ended, and [then only its last one](../defects/postgres/postgres-dead-former-primary.md) if it does not stream. | The count has no false positive while names stay the same, so a record can be lasting without harming maintenance. |
 | Senders count only if they have flushed WAL from after the last change of any sender or receiver. | An abandoned sender flushes nothing, so no two are of one server. |
 
 The count only adds requirements. It drops the record of a connection only while that still streams and the hosts suffice, so it ends no refusal that a promotion began.

@@ -22,6 +22,20 @@ func (f *testFleet) listSecondAddress() *testProxy {
 	return proxy
 }
 
+func TestSilentSecondAddressHidesNoUnlistedStandby(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.listSecondAddress().disconnectTarget()
+	f.expectValue("price:{1}", "1.00")
+	unlisted := f.startUnawaitedStandby()
+	f.waitUntilUnlisted(defaultStandbyName, 1)
+	f.promoteStandby(unlisted)
+	f.expectNoProgress()
+	f.restartOriginAt(f.server)
+	f.waitForStatus(defaultStandbyName + unlistedSeparator)
+	f.withdrawUnlisted(defaultStandbyName)
+	f.expectValue("price:{1}", "1.00")
+}
+
 func TestMoveOfASecondAddressToACopyStopsTheNextMarker(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	restored := f.startBaseBackup()

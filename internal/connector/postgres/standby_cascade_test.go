@@ -101,3 +101,19 @@ func TestMaintenanceOfHostsOfOneNameNeedsNoOtherWithdrawal(t *testing.T) {
 		t.Errorf("the unlisted standbys are %q, expected none", unlisted)
 	}
 }
+
+// The host's upstream server is unpromotable, so its sender is not counted.
+func TestHostThatCascadesFromOutsideURLHidesNoStandbyOfAnotherName(t *testing.T) {
+	f := newFleet(t, productsSchema)
+	f.config.UnpromotableStandbys = []string{"reports"}
+	f.start(priceTable).expectValue("price:{1}", "1.00")
+	host := (&testFleet{T: t, server: f.startStandby("cluster_name = reports")}).startStandby("cluster_name = other")
+	f.listServers(f.server, host)
+	unlisted := f.startNamedStandby("shared", false)
+	f.requireNoError(host.Stop("fast"))
+	f.requireNoError(host.Resume())
+	f.expectValue("price:{1}", "1.00")
+	f.waitForStandbyWarning(`"shared" is in neither`)
+	f.promoteStandby(unlisted)
+	f.expectLastingRefusal()
+}

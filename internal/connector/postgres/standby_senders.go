@@ -51,6 +51,14 @@ func (s walSenders) omitNames(names []string) walSenders {
 	return slices.DeleteFunc(slices.Clone(s), func(sender walSender) bool { return slices.Contains(names, sender.Name) })
 }
 
+func (s walSenders) listNames() (sorted []string) {
+	for _, sender := range s {
+		sorted = append(sorted, sender.Name)
+	}
+	slices.Sort(sorted)
+	return sorted
+}
+
 // senderKeyPattern matches the part of a name that both ends of a connection show alike. The upstream server truncates and escapes the rest.
 var senderKeyPattern = regexp.MustCompile(`^[\w./-]{0,63}`)
 

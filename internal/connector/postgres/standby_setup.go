@@ -82,11 +82,7 @@ const classificationHint = "add the host of each standby that may be promoted to
 
 // checkSenderCount takes the senders of the primary and of streamingHosts.
 func checkSenderCount(senders walSenders, streamingHosts []string, policy *standbyPolicy) error {
-	var names []string
-	for _, sender := range senders.omitNames(policy.unpromotable) {
-		names = append(names, sender.Name)
-	}
-	slices.Sort(names)
+	names := senders.omitNames(policy.unpromotable).listNames()
 	switch {
 	case len(names) > len(streamingHosts):
 		return fmt.Errorf("the standbys %q are attached, but of url only the hosts %q stream: %s", names, streamingHosts, classificationHint)

@@ -100,6 +100,7 @@ func (v *standbyView) hasHostForEachSender(key string) bool {
 }
 
 // countPossibleHosts returns how many servers of url may have streamed under key since view.stableLSN.
+// One that does not stream can have only its last key, unless it has none and stops the markers itself.
 func (s *standbySet) countPossibleHosts(key string, view *standbyView) (count int) {
 	runs := map[int64]bool{}
 	for address, report := range view.reports {
@@ -110,7 +111,7 @@ func (s *standbySet) countPossibleHosts(key string, view *standbyView) (count in
 			if getSenderKey(report.SenderName) == key {
 				runs[report.StartUnixMicro] = true
 			}
-		case !isCurrent, host == nil, host.role == rolePrimary, host.senderKey == "", host.senderKey == key:
+		case !isCurrent, host == nil, host.senderKey == "" && host.isAwaited(), host.senderKey == key:
 			count++
 		}
 	}
@@ -160,11 +161,11 @@ func (s *standbySet) recordUnobservedSlots(view *standbyView) {
 	}
 }
 
-// checkSenderSurplus also counts the standbys that cascade from a host, and so finds one that such a host hides from recordSenders.
+// checkSenderSurplus counts only the hosts that stream, and also their own senders. So it finds a standby that a silent or cascading host hides from recordSenders.
 func (v *standbyView) checkSenderSurplus() error {
 	senders, hostCount, runs := slices.Clone(v.listing.Senders), 0, map[int64]bool{v.primary.StartUnixMicro: true}
 	for _, report := range v.reports {
-		if report.err != nil || !runs[report.StartUnixMicro] {
+		if report.checkStreaming(v.primary) == nil && !runs[report.StartUnixMicro] {
 			senders, hostCount, runs[report.StartUnixMicro] = append(senders, report.Senders...), hostCount+1, true
 		}
 	}
@@ -172,7 +173,7 @@ func (v *standbyView) checkSenderSurplus() error {
 	if len(live) <= hostCount || !v.isCounted() {
 		return nil
 	}
-	return fmt.Errorf("the count of streaming standbys is %d, expected at most the %d of url: %s", len(live), hostCount, classificationHint)
+	return fmt.Errorf("the count of streaming standbys is %d, expected at most the %d of url that reply and stream; their names are %q: %s", len(live), hostCount, live.listNames(), classificationHint)
 }
 
 // listWarnings describes what the primary has although no marker waits for it as a host of url.

@@ -46,6 +46,29 @@ func TestStoppedHostHidesNoStandbyOfAnotherName(t *testing.T) {
 	f.expectLastingRefusal()
 }
 
+func TestDeadFormerPrimaryHidesNoUnlistedStandby(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	successor := f.startListedStandby()
+	f.requireNoError(f.server.Stop("fast"))
+	f.promoteStandby(successor)
+	f.expectValue("price:{1}", "7.00")
+	replacement := (&testFleet{T: t, server: successor}).startUnawaitedStandby("cluster_name = third")
+	f.waitUntilUnlisted("third", 1)
+	f.waitForStandbyWarning(`"third" is in neither`)
+	f.promoteStandby(replacement)
+	f.expectLastingRefusal()
+}
+
+func TestStatusReportsAStandbyThatHasTheNameOfAStoppedHost(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	withdrawn := f.startListedStandby()
+	f.withdrawStandby(formatHostTarget(withdrawn))
+	f.requireNoError(withdrawn.Stop("fast"))
+	f.waitUntilListed(0)
+	f.startStandby()
+	f.waitForStandbyWarning(`is 1, expected at most the 0 of url that reply and stream; their names are ["walreceiver"]`)
+}
+
 // pg_receivewal stands for the pg_basebackup that fills a new standby through its slot.
 func TestSlotThatAnotherClientUsedAtTheOriginsStopIsAwaited(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
@@ -177,6 +200,20 @@ func TestUnlistedConnectionLosesItsRecordOnlyIfItStreamsAndHostsSuffice(t *testi
 		set.recordSenders(&standbyView{primary: serverIdentity{7, 1, 9}, policy: new(standbyPolicy), listing: listing, reports: map[string]*hostReport{"db-2:5432": report}, stableLSN: 200})
 		if len(set.unlisted) != test.expectedCount {
 			t.Errorf("%s: the unlisted standbys are %v, expected %d", name, set.unlisted, test.expectedCount)
+		}
+	}
+}
+
+func TestSilentHostWithoutANameAccountsForASenderOnlyWhileItIsAwaited(t *testing.T) {
+	const address = "db-1:5432"
+	for role, expectedCount := range map[hostRole]int{roleJoining: 0, rolePrimary: 1, roleWithdrawn: 1} {
+		set := standbySet{hosts: []listedHost{{address: address, role: role}}}
+		set.recordSenders(&standbyView{
+			primary: serverIdentity{7, 2, 9}, policy: new(standbyPolicy), listing: &senderListing{FlushedLSN: 200, Senders: walSenders{{50, 1, "a", false, 200}}},
+			reports: map[string]*hostReport{address: {probeResult: probeResult{err: errNoReply}, askedLSN: 200}}, stableLSN: 100,
+		})
+		if len(set.unlisted) != expectedCount {
+			t.Errorf("role %d: the unlisted standbys are %v, expected %d", role, set.unlisted, expectedCount)
 		}
 	}
 }

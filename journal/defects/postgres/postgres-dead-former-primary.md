@@ -1,0 +1,33 @@
+# A dead former primary hid an unlisted standby of any name
+
+**Found by** an independent model tester. The released version lacked the defect.
+
+**Symptom.** After a failover, a new machine replaced the former primary as the standby, but not in `url`. `status` had no warning, and after that standby's promotion `STRICT` reads were old and acknowledged writes were lost.
+
+**Cause.** The count of senders let a former primary, or a host that had never streamed, have every name. The warning counted each silent host as one that streams.
+
+**Fix.** An exempt host that does not stream can have only its last name. The warning counts only hosts that stream, and names the senders.
+
+**Cost.** A former primary that rejoins under a new name while the origin cannot query it is recorded as unlisted until it replies. If that connection ends first, the record needs a withdrawal.
+
+**Tests.** `TestDeadFormerPrimaryHidesNoUnlistedStandby`, `TestSilentHostWithoutANameAccountsForASenderOnlyWhileItIsAwaited`, `TestStatusReportsAStandbyThatHasTheNameOfAStoppedHost`.
+
+## Still open
+
+A host hides a standby of its last name, and a former primary one idle slot. If a silent host accounted for no sender, each standby that lost its link to the origin and then reconnected to the primary would need a withdrawal.
+If a former primary accounted for no slot, the one that Patroni creates for it could stop reads after a restart of the origin.
+`hasHostForEachSender` also stays, although it removes records: without it, each standby that streamed before its listing would make a later switchover need a command.
+
+## Tests that the count of senders had weakened or deleted
+
+| Test | Now |
+| --- | --- |
+| `TestSilentSecondAddressHidesNoBriefStandby` | Restored as `TestSilentSecondAddressHidesNoUnlistedStandby`. It waits for the record, so a standby that streams for less than a round of replies is not covered. |
+| `TestHostThatCascadesFromOutsideURLHidesNoUnlistedStandby` | The case of another name is restored as `TestHostThatCascadesFromOutsideURLHidesNoStandbyOfAnotherName`. |
+| Its case of the same name, `…HidesNoEarlierStandbyOfItsName` and `…HidesNoStandbyThatPrecedesItsListing` | Not restored. The origin neither stops nor warns. The set-up fails only while it finds fewer senders than hosts. |
+| `TestWithdrawnHostHidesNoUnlistedStandby` | Not restored: a promotion while the host is down stops no marker. `TestStatusReportsAStandbyThatHasTheNameOfAStoppedHost` checks the warning. |
+| `TestCascadingHostHidesNoUnlistedStandby` | It checks the set-up and the warning, but the promotion stops no marker. |
+| Three cases of `TestUnlistedStandbyIsAwaitedOnceItsHostHasAnotherUpstream` | Not restored. All their standbys have one name, and a host cascades or is down, as in the two rows above. |
+| `TestExitingSenderKeepsTheNameOfItsSlot` | Its subject, `adoptSenders`, is deleted. |
+
+The expected failure `TestHostHidesNoUnlistedStandbyOfItsName` stands for the cases of one name.
