@@ -282,6 +282,7 @@
 | [postgres-early-join.md](defects/postgres/postgres-early-join.md) | A standby was shown as promotable before it had the acknowledged writes |
 | [postgres-partial-commit-record.md](defects/postgres/postgres-partial-commit-record.md) | A commit was served once a standby had the first byte of its record |
 | [postgres-dead-former-primary.md](defects/postgres/postgres-dead-former-primary.md) | A dead former primary hid an unlisted standby of any name |
+| [postgres-upgrade-drops-a-standby.md](defects/postgres/postgres-upgrade-drops-a-standby.md) | The upgrade dropped a discovered standby that shared its name with a cascading host |
 | [postgres-value-of-a-former-primary.md](defects/postgres/postgres-value-of-a-former-primary.md) | A value that only a former primary had was served as fresh |
 | [postgres-failover-during-slot-creation.md](defects/postgres/postgres-failover-during-slot-creation.md) | The origin missed a failover while it created its slot |
 | [postgres-list-index-with-quoted-identifiers.md](defects/postgres/postgres-list-index-with-quoted-identifiers.md) | A list with a text parent found no index under `quote_all_identifiers` |

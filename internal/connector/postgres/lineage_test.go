@@ -332,11 +332,11 @@ func TestStoredLineagesAreRead(t *testing.T) {
 		4: {followed: followed, accepted: serverIdentity{7, 3, 8}, minReplayedUnixMicro: 5, maxReplayedUnixMicro: 6, probed: probed, formerAnchor: cdc.Position{Sequence: 50, Stamp: 60}},
 		5: {followed: followed, accepted: followed, standbys: standbySet{
 			timeline: timelineFloor{7, 3}, hosts: []listedHost{{"db-2:5432", roleJoining, 9, 9, 9, 3, 0, 3, "b*", 0}},
-			unlisted: []unlistedStandby{{"b", 11, 0, false, false}, {"b", 12, 0, false, false}}, slots: []physicalSlot{{"b", true, 100}},
+			unlisted: []unlistedStandby{{"b", 11, 0, false, false, true}, {"b", 12, 0, false, false, true}}, slots: []physicalSlot{{"b", true, 100}},
 		}},
 		6: {followed: followed, accepted: followed, standbys: standbySet{
 			timeline: timelineFloor{7, 3}, hosts: []listedHost{{"db-2:5432", roleWithdrawn, 9, 10, 8, 3, 2, 4, "a*", 12}},
-			unlisted: []unlistedStandby{{"b", 12, 13, false, true}}, slots: []physicalSlot{{"b", true, 100}},
+			unlisted: []unlistedStandby{{"b", 12, 13, false, true, false}}, slots: []physicalSlot{{"b", true, 100}},
 		}},
 	} {
 		expected.floors, expected.token = []timelineFloor{{7, 3}}, "abc"

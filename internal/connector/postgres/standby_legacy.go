@@ -7,7 +7,7 @@ import (
 )
 
 // decodeNamedStandbys reads the set in format 5 of the lineage, which counted the standbys of each name.
-// The standbys of a name that the hosts of url did not account for become unlisted ones.
+// Each becomes an unlisted one, unless it was the only one of its name and a host of url had that name.
 func decodeNamedStandbys(c *wire.Codec, set *standbySet) {
 	type namedStandbys struct {
 		name      string
@@ -50,7 +50,8 @@ func decodeNamedStandbys(c *wire.Codec, set *standbySet) {
 	})
 	wire.Slice(c, &set.slots, codePhysicalSlot)
 	for _, member := range members {
-		if member.count > 0 && member.count <= len(runsByName[member.name]) {
+		hostCount := len(runsByName[member.name])
+		if member.count == 1 && hostCount == 1 {
 			continue
 		}
 		// A standby without a sender gets a small ID, which no sender has.
@@ -59,7 +60,7 @@ func decodeNamedStandbys(c *wire.Codec, set *standbySet) {
 			senderIDs = append(senderIDs, int64(len(senderIDs)+1))
 		}
 		for _, id := range senderIDs {
-			set.unlisted = append(set.unlisted, unlistedStandby{name: member.name, startUnixMicro: id, isWithdrawn: member.count == 0})
+			set.unlisted = append(set.unlisted, unlistedStandby{name: member.name, startUnixMicro: id, isWithdrawn: member.count == 0, needsWithdrawal: member.count > hostCount})
 		}
 	}
 }

@@ -120,6 +120,7 @@ func codeStandbySet(c *wire.Codec, set *standbySet) {
 		wire.Int(c, &standby.processID)
 		wire.Bool(c, &standby.isSlot)
 		wire.Bool(c, &standby.isWithdrawn)
+		wire.Bool(c, &standby.needsWithdrawal)
 	})
 	wire.Slice(c, &set.slots, codePhysicalSlot)
 }

@@ -21,6 +21,8 @@ type unlistedStandby struct {
 	startUnixMicro, processID int64
 	// isSlot is set for a slot that may have been used while the origin was not listing. It meets no marker, and has the start of its primary.
 	isSlot, isWithdrawn bool
+	// needsWithdrawal is set if format 5 had no host for it. A host of its name may cascade from it, so no count ends the record.
+	needsWithdrawal bool
 }
 
 // formatTarget returns a name that no standby of another primary has.
@@ -70,7 +72,7 @@ func (s *standbySet) recordSenders(view *standbyView) {
 			if slices.Contains(live, sender) && len(live.selectKey(key)) > s.countPossibleHosts(key, view) {
 				s.unlisted = append(s.unlisted, unlistedStandby{name: sender.Name, startUnixMicro: sender.StartUnixMicro, processID: sender.ProcessID})
 			}
-		case view.hasHostForEachSender(key):
+		case (known.isWithdrawn || !known.needsWithdrawal) && view.hasHostForEachSender(key):
 			s.unlisted = slices.DeleteFunc(s.unlisted, hasSender)
 		case known.startUnixMicro == 0 || known.processID == 0:
 			known.startUnixMicro, known.processID = sender.StartUnixMicro, sender.ProcessID
@@ -180,7 +182,11 @@ func (v *standbyView) checkSenderSurplus() error {
 func (s *standbySet) listWarnings(view *standbyView) (warnings []string) {
 	var names []string
 	for _, standby := range s.unlisted {
-		addOnce(&names, standby.name)
+		if standby.needsWithdrawal && !standby.isWithdrawn {
+			warnings = append(warnings, fmt.Sprintf("the standby %q was outside url before the upgrade: add its host to url, and then run: lodestar standby withdraw %q", standby.name, standby.formatTarget()))
+		} else {
+			addOnce(&names, standby.name)
+		}
 	}
 	for _, slot := range s.selectUnlistedSlots(view.listing.Slots, view) {
 		addOnce(&names, slot.Name)
