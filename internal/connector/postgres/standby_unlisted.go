@@ -12,6 +12,9 @@ import (
 // unlistedSeparator is in the target of each unlistedStandby, and in no host's.
 const unlistedSeparator = "@"
 
+// codeCannotConnectNow is the reply of a rewound or cloned server, which streams before its recovery is consistent.
+const codeCannotConnectNow = "57P03"
+
 var errUnlistedStandby = errors.New("no host of url accounts for this standby, so add its host to url or its name to unpromotable_standbys")
 
 // unlistedStandby is one connection to the primary, which must flush each marker. No later connection replaces it, whatever its name.
@@ -102,7 +105,7 @@ func (v *standbyView) hasHostForEachSender(key string) bool {
 }
 
 // countPossibleHosts returns how many servers of url may have streamed under key since view.stableLSN.
-// One that does not stream can have only its last key, unless it has none and stops the markers itself.
+// One that does not stream can have only its last key, unless it has none and stops the markers itself, or replies that it is starting.
 func (s *standbySet) countPossibleHosts(key string, view *standbyView) (count int) {
 	runs := map[int64]bool{}
 	for address, report := range view.reports {
@@ -113,7 +116,7 @@ func (s *standbySet) countPossibleHosts(key string, view *standbyView) (count in
 			if getSenderKey(report.SenderName) == key {
 				runs[report.StartUnixMicro] = true
 			}
-		case !isCurrent, host == nil, host.senderKey == "" && host.isAwaited(), host.senderKey == key:
+		case !isCurrent, hasCode(report.err, codeCannotConnectNow), host == nil, host.senderKey == "" && host.isAwaited(), host.senderKey == key:
 			count++
 		}
 	}

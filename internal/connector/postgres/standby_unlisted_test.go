@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"example.com/lodestar/internal/connector/postgres/postgrestest"
 )
@@ -160,6 +161,7 @@ func TestSendersAreUnlistedOnlyIfTheHostsCannotHaveThem(t *testing.T) {
 		"its earlier reply":             {buildReport("b", 100), "b", walSenders{first}, 0},
 		"silent host of the name":       {silent, "a", walSenders{first}, 0},
 		"silent host of another name":   {silent, "b", walSenders{first}, 1},
+		"starting host of another name": {&hostReport{probeResult: probeResult{err: &pgconn.PgError{Code: codeCannotConnectNow}}, askedLSN: 200}, "b", walSenders{first}, 0},
 		"second address of the primary": {&hostReport{probeResult: probeResult{serverIdentity: primary}, askedLSN: 200}, "a", walSenders{first}, 1},
 	} {
 		set := standbySet{hosts: []listedHost{{address: address, senderKey: getSenderKey(test.lastName)}}}

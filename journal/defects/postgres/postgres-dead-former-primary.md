@@ -6,7 +6,7 @@
 
 **Cause.** The count of senders let a former primary, or a host that had never streamed, have every name. The warning counted each silent host as one that streams.
 
-**Fix.** An exempt host that does not stream can have only its last name. The warning counts only hosts that stream, and names the senders.
+**Fix.** An exempt host that does not stream can have only its last name, unless it replies that it is starting: a rewound former primary streams before it takes logins, and its return must need no command. The warning counts only hosts that stream, and names the senders.
 
 **Cost.** A former primary that rejoins under a new name while the origin cannot query it is recorded as unlisted until it replies. If that connection ends first, the record needs a withdrawal.
 
