@@ -23,13 +23,11 @@ func buildStreamingReport() *hostReport {
 	}
 }
 
-func expectNoUnlistedRecord(t *testing.T, set *standbySet) {
-	t.Helper()
-	var symptom error
+func checkUnlistedRecord(set *standbySet) error {
 	if len(set.unlisted) == 0 {
-		symptom = errors.New("no marker waits for the unlisted standby")
+		return errors.New("no marker waits for the unlisted standby")
 	}
-	knownissue.ExpectFailure(t, symptom)
+	return nil
 }
 
 // The host is stopped, or cascades from the standby that has the sender.
@@ -38,7 +36,7 @@ func TestHostHidesNoUnlistedStandbyOfItsName(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			set := standbySet{hosts: []listedHost{{address: "db-2:5432", role: roleWithdrawn, senderKey: getSenderKey("a")}}}
 			set.recordSenders(buildOneSenderView(report))
-			expectNoUnlistedRecord(t, &set)
+			knownissue.ExpectFailure(t, checkUnlistedRecord(&set))
 		})
 	}
 }
@@ -48,5 +46,5 @@ func TestDeadFormerPrimaryHidesNoSlotThatWasUsedWhileTheOriginWasDown(t *testing
 	view := buildOneSenderView(&hostReport{probeResult: probeResult{err: errNoReply}})
 	view.listing = &senderListing{FlushedLSN: 200, Slots: []physicalSlot{{"third", true, 150}}}
 	set.recordUnobservedSlots(view)
-	expectNoUnlistedRecord(t, &set)
+	knownissue.ExpectFailure(t, checkUnlistedRecord(&set))
 }
