@@ -1,11 +1,13 @@
 package postgres
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/verify/knownissue"
 )
 
 // These tests run what an application does to its own database.
@@ -75,7 +77,7 @@ func TestSetUpUndoesItsChangesOnceATableIsUnmapped(t *testing.T) {
 		CREATE TABLE shared (LIKE offers INCLUDING ALL)`
 	const stateQuery = `SELECT concat_ws(' ', (SELECT string_agg(tablename, ',' ORDER BY tablename) FROM pg_publication_tables WHERE pubname = 'lodestar'),
 		(SELECT string_agg(relname, ',' ORDER BY relname) FROM pg_class WHERE relreplident = 'i'), (SELECT count(*) FROM pg_class WHERE relname LIKE 'lodestar%'))`
-	f := startFleet(t, productsSchema+";"+offersSchema+partitioned, priceTable, offerTable,
+	f := newFleetAtLeast(t, 18, productsSchema+";"+offersSchema+partitioned).start(priceTable, offerTable,
 		config.PostgresTable{Keys: "bid:<product>:<seller>", Table: "bids", ValueColumn: "price"}, config.PostgresTable{Keys: "shared:<product>:<seller>", Table: "shared", ValueColumn: "price"})
 	f.execute("CREATE PUBLICATION other FOR TABLE shared")
 	f.expectValue("price:{1}", "1.00")
@@ -126,4 +128,82 @@ func TestSecondFleetAcceptsTheFullIdentityOfAListWithAGeneratedColumn(t *testing
 		f.applyAllStatements()
 		f.execute("UPDATE variant SET price = 2")
 	}
+}
+
+// The config can be that of a second fleet which kept the default slot.
+func TestSetUpRemovesNoTableOfAStoppedOwner(t *testing.T) {
+	const countQuery = "SELECT count(*) FROM pg_publication_tables WHERE tablename = 'products'"
+	f := startFleet(t, productsSchema+";"+offersSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	f.stopOrigin()
+	f.waitUntil("the origin's backends have ended", func() bool {
+		return f.execute("SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory') OR EXISTS (SELECT FROM pg_replication_slots WHERE active)") == "f"
+	})
+	f.config.Tables = []config.PostgresTable{offerTable}
+	f.applyAllStatements()
+	f.expectQueryResult(countQuery, "1")
+	f.requireNoError(DropSlot(t.Context(), f.config))
+	f.execute("DROP PUBLICATION IF EXISTS lodestar; CREATE PUBLICATION lodestar FOR TABLE products")
+	f.applyAllStatements()
+	f.expectQueryResult(countQuery, "0")
+}
+
+// A subscriber finds a row by its identity's index, or else by its primary key. The publisher must send those columns.
+func TestSetUpKeepsTheKeyOfASubscriber(t *testing.T) {
+	const keyQuery = `SELECT indexrelid::regclass FROM pg_index WHERE indrelid = 'offers'::regclass ORDER BY indisreplident DESC, indisprimary DESC LIMIT 1`
+	f := newFleet(t, offersSchema+"; CREATE UNIQUE INDEX other_key ON offers (id, seller)")
+	f.execute("CREATE SUBSCRIPTION feed CONNECTION '' PUBLICATION feed WITH (connect = false, slot_name = NONE)")
+	f.execute("INSERT INTO pg_subscription_rel SELECT oid, 'offers'::regclass, 'r' FROM pg_subscription")
+	f.config.Tables = []config.PostgresTable{offerTable}
+	for _, test := range []struct {
+		identity, expectedKey string
+		isManual              bool
+	}{{"DEFAULT", "offers_pkey", false}, {"USING INDEX offer_key", "offer_key", false}, {"USING INDEX other_key", "other_key", true}} {
+		f.execute("ALTER TABLE offers REPLICA IDENTITY " + test.identity)
+		problems, err := FindProblems(t.Context(), f.config)
+		f.requireNoError(err)
+		if err := ApplyStatements(t.Context(), f.config, "", problems); (err != nil) != test.isManual || test.isManual && !strings.Contains(fmt.Sprint(problems), "subscription") {
+			t.Errorf("under the identity %s, the problems are %v and the error is %v, expected a manual statement to be %t", test.identity, problems, err, test.isManual)
+		}
+		f.expectQueryResult(keyQuery, test.expectedKey)
+	}
+}
+
+func TestReplacementOfThePrimaryKeysColumnRejectsNoUpdate(t *testing.T) {
+	f := newFleet(t, offersSchema+"; CREATE TABLE bids (LIKE offers, PRIMARY KEY (id), CONSTRAINT bid_key UNIQUE (product, seller)); ALTER TABLE bids REPLICA IDENTITY USING INDEX bid_key")
+	f.config.Tables = []config.PostgresTable{offerTable, {Keys: "bid:<product>:<seller>", Table: "bids", ValueColumn: "price"}}
+	f.applyAllStatements()
+	f.execute("ALTER TABLE bids DROP CONSTRAINT bid_key; UPDATE bids SET price = 11")
+	for _, table := range []string{"offers", "bids"} {
+		f.execute("ALTER TABLE " + table + " DROP id, ADD new_id bigserial PRIMARY KEY")
+		symptom := f.connect().Exec(t.Context(), "UPDATE "+table+" SET price = 12").Close()
+		if f.server.Version < 18 || !hasCode(symptom, "55000") {
+			f.requireNoError(symptom)
+		}
+		if f.server.Version >= 18 {
+			knownissue.ExpectFailure(t, symptom)
+		}
+	}
+}
+
+// No deadlock check runs, so the ANALYZE ends only if the set-up cancels the build.
+func TestIndexBuildYieldsToATransactionThatWaitsForIt(t *testing.T) {
+	f := newFleetAtLeast(t, 18, offersSchema)
+	f.config.Tables = []config.PostgresTable{offerTable}
+	problems, err := FindProblems(t.Context(), f.config)
+	f.requireNoError(err)
+	f.execute("ALTER DATABASE " + f.execute("SELECT current_database()") + " SET deadlock_timeout = '1h'")
+	importer := f.connect()
+	f.executeOn(importer, "BEGIN; SET LOCAL lock_timeout = '60s'; INSERT INTO offers (product, seller) VALUES (2, 2)")
+	result := make(chan error, 1)
+	go func() { result <- ApplyStatements(t.Context(), f.config, "", problems) }()
+	f.waitUntil("the build waits for the import", func() bool {
+		return f.execute("SELECT count(*) FROM pg_locks WHERE locktype = 'virtualxid' AND NOT granted") == "1"
+	})
+	f.executeOn(importer, "ANALYZE offers; COMMIT")
+	if err := <-result; !errors.Is(err, errBlockedSession) {
+		t.Fatalf("the set-up's error is %v, expected %v", err, errBlockedSession)
+	}
+	f.applyAllStatements()
+	f.expectQueryResult("SELECT count(*) FROM pg_index WHERE NOT indisvalid", "0")
 }

@@ -58,7 +58,7 @@ func TestPrintedIdentityStatementsRejectNoChange(t *testing.T) {
 }
 
 func TestSetUpReplacesTheIndexOfAFailedBuild(t *testing.T) {
-	f := newFleet(t, "CREATE TABLE items (id int PRIMARY KEY, slug text NOT NULL UNIQUE)")
+	f := newFleetAtLeast(t, 18, "CREATE TABLE items (id int PRIMARY KEY, slug text NOT NULL UNIQUE)")
 	f.config.Tables = []config.PostgresTable{{Keys: "id:<id>", Table: "items", Columns: allColumns}, {Keys: "slug:<slug>", Table: "items", Columns: allColumns}}
 	problems, err := FindProblems(t.Context(), f.config)
 	f.requireNoError(err)

@@ -33,6 +33,7 @@ SELECT (SELECT string_agg(DISTINCT id::text, ', ') FROM unnest($6::regnamespace[
 		FROM pg_publication p LEFT JOIN pg_publication_rel ON prpubid = p.oid AND prrelid = ANY ($4::oid[])
 		WHERE pubname <> $5 AND (pubupdate OR pubdelete) AND EXISTS (SELECT FROM pg_get_publication_tables(pubname::text) WHERE relid = ANY ($4::oid[]))
 	) other) AS otherPublications,
+	EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = ANY ($4::oid[])) AS isSubscriber,
 	ARRAY(SELECT relname FROM pg_index JOIN pg_class ON oid = indexrelid
 		WHERE indrelid = ANY ($4::oid[]) AND NOT indisvalid AND starts_with(relname, '` + mapping.IdentityIndexPrefix + `')) AS invalidIndexes
 FROM pg_class c WHERE c.oid = $1`
@@ -41,7 +42,7 @@ var writePrivileges = map[string][]string{config.WritesUpdate: {"UPDATE"}, confi
 
 type accessFacts struct {
 	CanSelect, CanSelectTableID        bool
-	CanSelectWriterID                  bool
+	CanSelectWriterID, IsSubscriber    bool
 	UnusableSchemas, MissingPrivileges string
 	UnusableSequences                  string
 	OtherPublications                  []mapping.OtherPublication
@@ -161,7 +162,7 @@ func checkFamily(ctx context.Context, catalog *catalogReader, seen *observation,
 			})
 		}
 	}
-	setup.OtherPublications, setup.InvalidIndexes = access.OtherPublications, access.InvalidIndexes
+	setup.OtherPublications, setup.InvalidIndexes, setup.IsSubscriber = access.OtherPublications, access.InvalidIndexes, access.IsSubscriber
 	_, tableProblems := mapping.NewFamily(family, table, setup)
 	problems.Add(tableProblems...)
 	mapping.CheckLocks(family, table, problems)

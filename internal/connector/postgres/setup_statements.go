@@ -21,8 +21,17 @@ const (
 	setupRetryDelay     = 250 * time.Millisecond
 )
 
+// blockingCheckInterval is a tenth of the default deadlock_timeout.
+const blockingCheckInterval = 100 * time.Millisecond
+
+// cancelBlockerQuery cancels the statement of backend $1 if another waits for it to release a table's lock.
+const cancelBlockerQuery = `SELECT pg_cancel_backend($1::int) WHERE EXISTS (
+	SELECT FROM pg_locks WHERE CASE WHEN locktype = 'relation' AND NOT granted THEN $1::int = ANY (pg_blocking_pids(pid)) END)`
+
+var errBlockedSession = errors.New("canceled to avoid a deadlock, because another session waited for the table's lock; it can leave an invalid index")
+
 // ApplyStatements runs the statements of problems in their order, as the role of adminURL, or of settings if that is empty.
-// Each has its own transaction, so the set-up never holds one table's lock while it waits for another's, and cannot cause a deadlock.
+// Each has its own transaction, so the set-up never holds one table's lock while it waits for another's.
 func ApplyStatements(ctx context.Context, settings *config.Postgres, adminURL string, problems mapping.Problems) error {
 	if adminURL != "" {
 		settings = &config.Postgres{URL: adminURL}
@@ -43,7 +52,12 @@ func ApplyStatements(ctx context.Context, settings *config.Postgres, adminURL st
 	defer closeConnection(conn)
 	var failures error
 	for _, problem := range problems {
-		if err := runSetupStatement(ctx, conn, &problem); err != nil {
+		if problem.IsConcurrent {
+			err = runConcurrentStatement(ctx, settings, conn, problem.Statement)
+		} else {
+			err = runSetupStatement(ctx, conn, &problem)
+		}
+		if err != nil {
 			if failures = errors.Join(failures, fmt.Errorf("%s: %w", problem.Statement, err)); !problem.IsAdvisory || problem.IsPrerequisite {
 				return fmt.Errorf("%w; no later statement was run, and a repeated set-up continues here", failures)
 			}
@@ -55,14 +69,40 @@ func ApplyStatements(ctx context.Context, settings *config.Postgres, adminURL st
 	return nil
 }
 
-func runSetupStatement(ctx context.Context, conn *pgconn.PgConn, problem *mapping.Problem) error {
-	if problem.IsConcurrent {
-		// It has no timeout: it reads the table, and waits for every older transaction.
-		if _, err := queryText(ctx, conn, "RESET lock_timeout"); err != nil {
-			return err
-		}
-		return conn.Exec(ctx, problem.Statement).Close()
+// runConcurrentStatement has no timeout: statement reads a table, and waits for every older transaction. It holds a lock meanwhile, and the
+// server would abort such a transaction that requests that too, as for ANALYZE. A second connection therefore cancels statement first.
+func runConcurrentStatement(ctx context.Context, settings *config.Postgres, conn *pgconn.PgConn, statement string) error {
+	processID, err := queryText(ctx, conn, "SELECT pg_backend_pid() FROM set_config('lock_timeout', '0', false)")
+	if err != nil {
+		return err
 	}
+	monitor, err := connectToPrimary(ctx, settings, setupApplicationName, querySettings)
+	if err != nil {
+		return err
+	}
+	defer closeConnection(monitor)
+	result := make(chan error, 1)
+	go func() { result <- conn.Exec(ctx, statement).Close() }()
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(blockingCheckInterval):
+		}
+		isCanceled, monitorErr := queryText(ctx, monitor, cancelBlockerQuery, processID)
+		if isCanceled == "t" {
+			monitorErr = errBlockedSession
+		}
+		if monitorErr != nil {
+			if err := <-result; err != nil {
+				return errors.Join(err, monitorErr)
+			}
+			return nil
+		}
+	}
+}
+
+func runSetupStatement(ctx context.Context, conn *pgconn.PgConn, problem *mapping.Problem) error {
 	for timeout := minSetupLockTimeout; ; timeout *= 2 {
 		if _, err := queryText(ctx, conn, fmt.Sprint("SET lock_timeout = ", timeout.Milliseconds())); err != nil {
 			return err

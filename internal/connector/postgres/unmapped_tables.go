@@ -12,6 +12,7 @@ import (
 // A published table rejects updates while it has no replica identity, so the set-up removes those without a mapping from the publication.
 // Its config may be newer than the running origin's, or be a second fleet's. The origin therefore holds an advisory
 // lock for each table that it maps. The key is a hash of the slot XOR the backend's process ID, followed by the table's OID.
+// While the slot has an owner but no backend holds such a lock, as during a restart, that owner's tables are unknown, and none is removed.
 
 const tableLockKey = "($1::int8 # pg_backend_pid()) << 32 | id::int8"
 
@@ -20,12 +21,15 @@ const tableLocksQuery = `SELECT (SELECT count(pg_advisory_lock(` + tableLockKey 
 	(SELECT count(pg_advisory_unlock(` + tableLockKey + `)) FROM unnest($3::oid[]) AS id)`
 
 // unmappedQuery lists the tables of publication $2 outside $3, and the set-up's indexes that no publication needs without those.
+// $4 is true if a fleet owns the slot.
 const unmappedQuery = `
-WITH unmapped AS MATERIALIZED (
-	SELECT prrelid AS id, prrelid::regclass::text AS name, prrelid IN (SELECT objid FROM pg_locks WHERE locktype = 'advisory' AND classid::int8 = $1::int8 # pid) AS isFollowed
+WITH locked AS MATERIALIZED (
+	SELECT objid FROM pg_locks WHERE locktype = 'advisory' AND classid::int8 = $1::int8 # pid
+), unmapped AS MATERIALIZED (
+	SELECT prrelid AS id, prrelid::regclass::text AS name, prrelid IN (TABLE locked) AS isFollowed, $4::bool AND NOT EXISTS (TABLE locked) AS isUnknown
 	FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE pubname = $2 AND prrelid <> ALL ($3::oid[])
 ), published AS MATERIALIZED (
-	SELECT relid FROM pg_publication, pg_get_publication_tables(pubname::text) WHERE pubname <> $2 UNION SELECT id FROM unmapped WHERE isFollowed
+	SELECT relid FROM pg_publication, pg_get_publication_tables(pubname::text) WHERE pubname <> $2 UNION SELECT id FROM unmapped WHERE isFollowed OR isUnknown
 )
 SELECT (SELECT json_agg(unmapped ORDER BY name) FROM unmapped) AS tables, (SELECT json_agg(unused ORDER BY name) FROM (
 	SELECT indexrelid::regclass::text AS name, indrelid::regclass::text AS tableName, indisreplident AS isIdentity FROM pg_class JOIN pg_index ON indexrelid = oid
@@ -35,8 +39,8 @@ SELECT (SELECT json_agg(unmapped ORDER BY name) FROM unmapped) AS tables, (SELEC
 
 type unmappedFacts struct {
 	Tables []struct {
-		Name       string
-		IsFollowed bool
+		Name                  string
+		IsFollowed, IsUnknown bool
 	}
 	Indexes []struct {
 		Name, TableName string
@@ -69,11 +73,19 @@ func checkUnmappedTables(ctx context.Context, catalog *catalogReader, seen *obse
 	for _, table := range seen.tables {
 		mappedIDs = append(mappedIDs, table.ListMemberIDs()...)
 	}
+	stored, err := loadSlotRecord(ctx, catalog.conn, catalog.publication)
+	if err != nil {
+		return err
+	}
 	var facts unmappedFacts
-	if err := queryObject(ctx, catalog.conn, &facts, unmappedQuery, hashSlotName(catalog.publication), catalog.publication, mapping.FormatNumbers(mappedIDs)); err != nil {
+	if err := queryObject(ctx, catalog.conn, &facts, unmappedQuery, hashSlotName(catalog.publication), catalog.publication, mapping.FormatNumbers(mappedIDs), fmt.Sprint(stored.checkOwner(0, false) != nil)); err != nil {
 		return fmt.Errorf("list the published tables without a mapping: %w", err)
 	}
 	for _, table := range facts.Tables {
+		if table.IsUnknown {
+			problems.AddNote("%s has no mapping here, but the slot's owner may map it: repeat the set-up while an origin of this release runs to remove it from publication %s", table.Name, catalog.publication)
+			continue
+		}
 		if table.IsFollowed {
 			problems.AddNote("%s has no mapping here, but the running origin maps it: after lodestar reload, repeat the set-up to remove it from publication %s", table.Name, catalog.publication)
 			continue

@@ -8,3 +8,4 @@
 - **Rejected, not built.** Leaving every such identity to the operator: each list would need a manual step, and so would a table without a primary key, which earlier releases set up.
 - **Tests.** `TestIdentityOfAListAddsNoConflict`, `TestApplyLeavesAnIndexThatAddsConflictsToTheOperator`.
 - **Cost.** The whole old row in the WAL. From PostgreSQL 18, a generated column that is added later and is not published makes the table reject updates, which the set-up says. No identity avoids both harms there.
+- **Open.** Beside a generated column, the set-up accepts `FULL` only if its own config needs that, so it refuses a second fleet without the first one's list. Untried: accepting it if another publication has the generated columns.

@@ -6,3 +6,4 @@
 - **Fix.** The origin computes the locks of each read from the catalogs, and keeps them within a share of the lock table. [The decision](../../decisions/postgres-lock-budget.md) has the rules.
 - **Tests.** `TestLookupsOfManyPartitionsKeepToTheirShareOfTheLockTable`, `TestLockCountsBoundTheLocksOfEveryPartitionedShape`, `TestReadThatNeedsOverHalfOfTheLockTableIsRefused`, `TestReadsAboveTheirShareOfTheLockTableRunAlone`.
 - **Cost.** Keys of many partitions take several queries. A scan or export that needs over half of the lock table is refused until that is larger.
+- **Open.** Each shard takes half of the table for its scan: 8 shards held up to 22,148 locks of a nominal 6,400, although no statement failed. Untried: dividing that half, or an advisory lock for wide reads.

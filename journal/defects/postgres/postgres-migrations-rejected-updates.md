@@ -7,6 +7,22 @@
   It also removes unmapped tables from the publication, with its identities and indexes. It spares those that the running origin maps, which holds an advisory lock for each.
   Otherwise a second fleet's config with the same `slot`, or a set-up before a rolling change, would stop a family that is in use.
 - **Rejected, except [where an index does harm](postgres-identity-index-conflicts.md).** `REPLICA IDENTITY FULL` survives the loss of any index, but logs each old row, and from version 18 a new generated column fails all updates. An event trigger needs a superuser.
-- **Not fixable.** PostgreSQL rejects the updates of any published table without an identity, and each kind of identity has a migration that breaks it. The set-up prints that as the cost of its statements, before it runs any.
+- **Not fixable.** PostgreSQL rejects the updates of any published table without an identity. Each index has a migration that drops it, and from version 18 a generated column breaks `FULL`. On 15 to 17, no migration of the table is known to break `FULL`. The set-up prints that as the cost of its statements, before it runs any.
 - **Tests.** `TestMigrationOfAKeysConstraintRejectsNoUpdate`, `TestSetUpUndoesItsChangesOnceATableIsUnmapped`.
 - **Cost.** One more index on each table or partition whose key is not its primary key. The role keeps its grants on an unmapped table, because it may have had them before.
+
+## Regressions of that fix
+
+A second model tester found these on real processes.
+
+- **A second fleet's set-up unpublished the owner's tables**, if it kept the default slot. The advisory locks are absent while the origin restarts, and release 5d96ac2b takes none.
+  A table is now removed only if the slot has no owner, or a backend holds one of those locks. The cost is that a stopped fleet's set-up only prints a note. Test: `TestSetUpRemovesNoTableOfAStoppedOwner`.
+- **The new identity stopped a subscription of the table**, whose publisher did not send the added columns. Such a table now keeps a sufficient identity, and goes from `DEFAULT` to `FULL`,
+  under which the subscription still uses the primary key. Any other change is left to the operator, with that cost. Test: `TestSetUpKeepsTheKeyOfASubscriber`.
+- **Dropping the primary key's column dropped the index.** Before version 18, a table without a generated column now gets `FULL`, at the cost of each old row in the WAL. Test: `TestReplacementOfThePrimaryKeysColumnRejectsNoUpdate`.
+
+## Open
+
+- **The last of those remains on version 18**, where its test is an expected failure, and for a table with a generated column. There `FULL` fails all updates after a virtual column is added, and the application's index after any replacement of its constraint.
+  Both were judged more frequent, without a measurement. An own index on only the key's columns would survive all three, but keeps enforcing a dropped constraint, and adds races to `ON CONFLICT ON CONSTRAINT`. It was not built.
+- **With shards in one database, the set-up leaves the application's index as the identity**, because it takes the other shards' publications for foreign ones. Untried: leaving those out.

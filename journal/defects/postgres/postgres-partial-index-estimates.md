@@ -5,4 +5,4 @@
 - **Cause.** A lookup's keys were constants, from which the planner proved the predicate. To estimate that at an end of the histogram, it reads the table's first or last row.
 - **Fix.** The conditions that find the rows have no constant. A partitioned table gets a further clause, by which the planner [can prune but proves nothing](../../decisions/postgres-lock-budget.md#pruning-without-proofs).
 - **Test.** `TestLookupReadsNoRowToPlanAPartialIndex`.
-- **Not covered.** The predicate of a family's own partial key index must be proven, so the planner still estimates it.
+- **Open.** The predicate of a family's own partial key index must be proven, so the planner still estimates it. With `site = 1` beside another index's `site > 0`, 100 misses read 300 rows.

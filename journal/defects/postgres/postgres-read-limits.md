@@ -27,8 +27,8 @@ A review of [bounded reads](../../decisions/bounded-reads.md) and [large rows](.
 Keys of `varchar`, `char`, domains, enums and other collations, with and without partitions, read no more rows than their permits, on version 15, and on 18 with adverse planner settings on the database.
 Values around 1, 4 and 8 MiB, over TLS and in streamed transactions, equalled SQL's or were refused for their size in 272 of 272 reads.
 
-## Open: a partition that changes between two checks of the catalogs
+## A partition that changes between two checks of the catalogs
 
-A lookup uses the origin's last description of the table, so it can read many rows of a partition that was attached since, or has lost its ordered index.
+A lookup used the origin's last description of the table, so it could read many rows of a partition that was attached since, or had lost its ordered index.
 6a854304 guards each lookup with a walk of `pg_inherits`. It passes its own mutants, but fails `TestLookupAvoidsAnIndexOnAPartOfTheKey` and `TestStatementsUseTheKeyIndex` on PostgreSQL 15.
-The cause was not traced, and it was removed. `TestLookupReadsNoRowOfAPartitionThatHasJustLostTheOrderOfTheKey` is an expected failure.
+The cause was not traced, and it was removed. A later guard in `mapping/read_statements.go` refuses such a lookup, and `TestLookupReadsNoRowOfAPartitionThatHasJustLostTheOrderOfTheKey` passes.

@@ -8,3 +8,4 @@
   The first session moves a record of 5d96ac2b there, and shares the role's older objects.
 - **Tests.** `TestBackupRoleCanDumpTheDatabase`, `TestOwnerKeepsItsSlotAfterItsRecordIsReassigned`, `TestFleetOfAnotherRoleDoesNotTakeALostSlot`, `TestRecordsOfRelease5d96ac2bAreMigrated`.
 - **Cost.** Every role can read the fleet's ID and budget. Only its owner or a superuser can restore or remove such an object, which the set-up says.
+- **Open.** `pg_restore --no-owner --no-acl` omits the grant, and the origin repairs only its own objects, so other roles' dumps fail again. Untried: a grant by the set-up, through `--admin-url`.

@@ -21,6 +21,7 @@ const (
 		"Until then those columns stay NOT NULL, and unique together"
 	conflictCost = ". The index can also fail concurrent INSERT ... ON CONFLICT statements for one new row, " +
 		"and an update of its columns waits for the transactions that reference the row, which can deadlock"
+	subscriptionCost = ". The table's subscription stops unless the publisher's replica identity has every column of this one, which under FULL means those of the primary key"
 	fullIdentityCost = "a brief exclusive lock, and the whole old row, with its TOAST values, in the WAL of each update and delete. " +
 		"PostgreSQL then rejects the table's updates if a publication gets a column list for it, or, from version 18, if the table has a generated column that a publication omits"
 )
@@ -100,17 +101,34 @@ func (f *Family) checkIdentity(problems *Problems, member *Member, setup *Setup,
 	}
 	index := f.Table.findIdentityIndex(member, required)
 	if index == nil {
-		f.addFullIdentity(problems, member, setup, description+", which no unique index of NOT NULL columns can have", true)
+		f.Table.addFullIdentity(problems, member, setup, description+", which no unique index of NOT NULL columns can have", true)
 		return
 	}
-	if member.addsConflicts(index) {
+	if harm := f.Table.describeIndexHarm(member, index, setup); harm != "" {
 		var full Problems
-		if f.addFullIdentity(&full, member, setup, description+", and a unique index on those could fail concurrent writes", len(setup.OtherPublications) > 0); full.HasStatements() {
+		if f.Table.addFullIdentity(&full, member, setup, description+", and an index on those "+harm, len(setup.OtherPublications) > 0); full.HasStatements() {
 			problems.Add(full...)
 			return
 		}
 	}
 	addIndexIdentity(problems, member, setup, index, description)
+}
+
+// describeIndexHarm returns why REPLICA IDENTITY FULL is safer than a result of findIdentityIndex, or nothing.
+func (t *Table) describeIndexHarm(member *Member, index *Index, setup *Setup) string {
+	switch {
+	case index.IsPrimary:
+		return ""
+	case member.addsConflicts(index):
+		return "could fail concurrent writes"
+	case setup.IsSubscriber: // Under FULL, a subscription finds rows by the primary key, as under DEFAULT.
+		return "could stop the table's subscription"
+	case index.Name == "" && !t.CanPublishGenerated && len(t.listStoredNames()) == len(t.Columns):
+		// From version 18, also after an upgrade to it, a generated column makes a table under FULL reject updates.
+		return "would be lost in a migration that drops one of its columns"
+	default:
+		return ""
+	}
 }
 
 // addsConflicts reports whether the creation of a result of findIdentityIndex could fail concurrent writes that succeed now.
@@ -141,12 +159,16 @@ func (t *Table) AdviseOwnIdentity(problems *Problems, setup *Setup) {
 		}
 		description := fmt.Sprintf("the replica identity of %s is the index %s, so PostgreSQL would reject updates after a migration that drops or replaces that", member.GetQualifiedName(), identity.Name)
 		index := t.findIdentityIndex(&member, setup.IdentityColumns)
-		if index == nil || member.addsConflicts(index) || len(setup.OtherPublications) > 0 {
+		if index == nil || member.addsConflicts(index) || len(setup.OtherPublications) > 0 || setup.IsSubscriber {
 			problems.AddNote("%s: let that migration set the identity again", description)
 			continue
 		}
 		var advice Problems
-		addIndexIdentity(&advice, &member, setup, index, description)
+		if t.describeIndexHarm(&member, index, setup) != "" {
+			t.addFullIdentity(&advice, &member, setup, description, false)
+		} else {
+			addIndexIdentity(&advice, &member, setup, index, description)
+		}
 		for _, problem := range advice {
 			problem.IsAdvisory = true
 			problems.Add(problem)
@@ -207,29 +229,35 @@ func addIndexIdentity(problems *Problems, member *Member, setup *Setup, index *I
 	if member.addsConflicts(index) {
 		cost += conflictCost
 	}
+	if setup.IsSubscriber {
+		cost += subscriptionCost
+	}
 	problems.Add(Problem{
 		Description: description, Cost: cost + setup.describeSubscriberCost(),
-		Statement: "ALTER TABLE " + name + " REPLICA IDENTITY " + identity, IsManual: len(setup.OtherPublications) > 0 || member.addsConflicts(index),
+		Statement: "ALTER TABLE " + name + " REPLICA IDENTITY " + identity, IsManual: len(setup.OtherPublications) > 0 || setup.IsSubscriber || member.addsConflicts(index),
 	})
 }
 
-func (f *Family) addFullIdentity(problems *Problems, member *Member, setup *Setup, description string, isManual bool) {
-	if f.Table.hasVirtualColumn() {
+func (t *Table) addFullIdentity(problems *Problems, member *Member, setup *Setup, description string, isManual bool) {
+	if t.hasVirtualColumn() {
 		problems.Require(false, "", "%s, and under REPLICA IDENTITY FULL its virtual generated column would make PostgreSQL reject updates: make those columns NOT NULL", description)
 		return
 	}
-	hasGeneratedColumn := len(f.Table.listStoredNames()) < len(f.Table.Columns)
+	hasGeneratedColumn := len(t.listStoredNames()) < len(t.Columns)
 	for _, other := range setup.OtherPublications {
-		if other.Columns != nil || hasGeneratedColumn && f.Table.CanPublishGenerated && !other.HasGeneratedColumns {
+		if other.Columns != nil || hasGeneratedColumn && t.CanPublishGenerated && !other.HasGeneratedColumns {
 			problems.Require(false, "", "%s, and publication %s depends on it: it omits columns, so under REPLICA IDENTITY FULL PostgreSQL would reject updates; "+
 				"make those columns NOT NULL, or publish all columns there, also generated ones", description, other.Name)
 			return
 		}
 	}
 	cost := fullIdentityCost
-	if hasGeneratedColumn && f.Table.CanPublishGenerated && !f.Table.publishesGenerated() {
-		f.Table.requireGeneratedColumns(problems, setup)
+	if hasGeneratedColumn && t.CanPublishGenerated && !t.publishesGenerated() {
+		t.requireGeneratedColumns(problems, setup)
 		cost += ". Therefore set publish_generated_columns first, as above"
+	}
+	if setup.IsSubscriber && member.HasIndexIdentity {
+		cost, isManual = cost+subscriptionCost, true
 	}
 	problems.Add(Problem{
 		Description: description, Cost: cost + setup.describeSubscriberCost(),

@@ -104,6 +104,8 @@ type Setup struct {
 	// IdentityColumns holds the results of ListIdentityColumns for all families of the table.
 	IdentityColumns   []string
 	OtherPublications []OtherPublication
+	// IsSubscriber is set if a logical subscription writes the table or one of its partitions.
+	IsSubscriber bool
 	// InvalidIndexes names the table's indexes with IdentityIndexPrefix whose builds have failed.
 	InvalidIndexes []string
 	// SkipsCreatedPartitions leaves the replica identity of a partition with IsCreatedEmpty to the
