@@ -116,6 +116,8 @@
 | [router-review.md](decisions/router-review.md) | An independent search for wrong answers in the router, gateway and sidecar, and a trial of the weights |
 | [postgres-audit.md](decisions/postgres-audit.md) | Outside checks of the PostgreSQL origin, and the faults that they found |
 | [cost-of-the-fixes.md](decisions/cost-of-the-fixes.md) | Reads, writes and a region's restart, before and after the fixes of the defects below |
+| [cost-of-the-order-fixes.md](decisions/cost-of-the-order-fixes.md) | What the fixes of reply order and write order cost |
+| [dependable-ci.md](decisions/dependable-ci.md) | Every full run of CI, and the cause of each failure |
 
 ## Defects
 

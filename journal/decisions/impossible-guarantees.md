@@ -46,3 +46,8 @@ The proof covers marked-stale replies. Fresh ones can also fall under the plain 
 A wait of every such successor would prevent that. It is not built: it would delay each new pod by a lease, and versions under the plain name would still fall.
 
 **Tests.** `TestDefaultSettingsResendAWrite`, `TestPauseHiddenFromAllClocksKeepsTheProofUntilItExpires` and `TestVersionsNeverFallUnderOneConfiguredName`.
+
+## Independent review
+
+A model tester that wrote none of this accepted the first proof, provided that stock clients may write without declaring their settings.
+The second holds only if every clock stops: a third source, such as the hardware clock, is untried, and 1.9 s is not shown to be the minimum. The third covers only marked-stale replies. So the last two have fixes left to try.

@@ -1,0 +1,29 @@
+# A CI run that passes every time
+
+**Problem.** CI refused three submissions in a row, each on other tests, one after the same commit had passed in full.
+
+**Method.** Each stage ran beside heavy load, and each failure was traced before it was changed: [the scheduler and a mutant](../defects/tests/scheduler-missed-a-binding.md),
+[tests that timed the machine](../defects/tests/tests-that-timed-the-machine.md), and [a pod's readiness](../defects/operations/pod-was-ready-before-its-peers-redialed.md).
+
+## Full runs
+
+Each is from a fresh clone with `CI=true`, on 32 cores.
+
+| Commit | Other load | Result |
+| --- | --- | --- |
+| 66419ea5 | A load average of about 200 | Failed after 1,789 s, in four stages; see below |
+
+- `race`: 74 packages did not build, because old files were deleted from the build cache during the run, to free the disk. No test failed.
+- `postgres-race`: `TestSlowLinkToAStandbyHidesNoPromotion/750ms`, a race of the test with a standby's flush.
+- `mutants`: three survived. One was caught only by chance, and two had lost their condition to a change of the set-up.
+- `kubernetes`: `TestThreeRegions` had 96.5% of its reads answered during the rolling upgrade, and 30% late. Its eight cores also ran two other suites, many copies at a time.
+  On six cores of its own it had 922,776 of 922,776 in time. **The test is unchanged, and needs its own cores,** which `.ci/run` gives it.
+
+Single stages also passed beside that load, on seven shared cores: `fleet`, `race` and `plain` at 17f8f019, and `compatibility`, `clients` and `model` at b1349c36.
+
+## Not traced
+
+- `TestOriginReplicaSchedules/seed=2` never became ready, 3 of 3 times, while three cores ran three fleets at a load average of 130 to 310. It passed alone, and in the `model` stage under load.
+- One run of nearly all mutants on three busy cores failed, and its output was lost. It was at a commit on which two mutants always survived.
+- `TestRollingUpgrade`, which CI does not run, once refused writes on three busy cores. A restart of the origin that takes over 0.8 s does that in 5d96ac2b too.
+- `TestMillionRowTransaction` reached its wait of two minutes once, on four cores at a load average of 250. It takes 12 to 23 s in its stages, and still waits for a time rather than for progress.
