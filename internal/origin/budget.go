@@ -88,13 +88,17 @@ func (s *Server) startRun() (previousRunID uint64, err error) {
 		return 0, err
 	}
 	if s.localSetting.budget == 0 {
+		s.startRevision = previous.getNextRevision(s.options.StartWallTime)
 		if s.localSetting, err = s.loadLocalSetting(&previous); err != nil {
 			return 0, err
 		}
 	}
 	current := previous
 	revision := s.localSetting.revision
-	if !s.localSetting.isChange && s.options.Shard.GetPart(s.configuredBudget) > previous.getBudget() {
+	switch part := s.options.Shard.GetPart(s.configuredBudget); {
+	case part < previous.getBudget():
+		revision = s.startRevision // Another replica's higher setting may have been reverted, so each start renews a lower one.
+	case !s.localSetting.isChange && part > previous.getBudget():
 		revision = 0 // A clock alone does not show that a standby's setting is later than another replica's lower one.
 	}
 	current.runID = s.runID

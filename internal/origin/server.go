@@ -110,8 +110,10 @@ type Server struct {
 	configuredBudget int
 	// localSetting dates configuredBudget in the history of the budget.
 	localSetting localSetting
-	metrics      *metrics
-	failure      error
+	// startRevision dates the start of the process.
+	startRevision uint64
+	metrics       *metrics
+	failure       error
 
 	scanner        *scanner.Scanner
 	permitConsumer permitConsumer

@@ -50,6 +50,23 @@ func TestStandbysChangedSettingOutlivesItsRestart(t *testing.T) {
 	standby.awaitPermits().expectPermitCount(2400)
 }
 
+// Only the standby ever had the higher setting, so no other replica's file changes.
+func TestRestartEndsARaiseThatAStandbyHasReverted(t *testing.T) {
+	replicas := startReplicas(t, 64)
+	first, standby := replicas[0], replicas[1]
+	original := first.options.Budget
+	standby.restartWithBudget(2 * original)
+	first.stopOrigin()
+	standby.waitUntilActive(2 * time.Second)
+	standby.awaitPermits().expectPermitCount(2 * original)
+	first.startOrigin()
+	first.waitUntilActive(30 * time.Second)
+	standby.stopOrigin()
+	first.restartWithBudget(original)
+	first.waitUntilActive(15 * time.Second)
+	first.awaitPermits().expectPermitCount(original)
+}
+
 // The peer starts with a lower setting, an override follows, and the peer's setting is reverted.
 func TestStartAuthorizesItsSettingOnceAPeerHasEndedTheOverride(t *testing.T) {
 	for name, isRevertedFirst := range map[string]bool{"report before the start": true, "report after the start": false} {

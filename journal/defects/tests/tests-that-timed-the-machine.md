@@ -47,7 +47,7 @@ because it expects an unknown write, and a slow stream would have hidden its mut
 `TestSlowLinkToAStandbyHidesNoPromotion/750ms` failed once under the race detector on busy cores, and once in 12 markers of a trial. It expected every marker within 2 s.
 The origin has one query in flight to each standby, so a marker waits for that one and its own: 1.5 s. If the standby has not flushed the marker when the second arrives, a third makes it 2.25 s.
 **The product is unchanged, and the check is weaker at that delay:** it waits for a marker in time, and checks the promotion as before. A new case of 250 ms has the strict check, and the manual states the limit.
-Overlapping queries would remove the limit, and are unbuilt.
+Overlapping queries would remove the limit, and are unbuilt. An independent model reviewer objected to the weaker check, which 5d96ac2b met, so the limit is a known issue.
 
 The mutant `archiverIsNoStandby` survived in the same run. Its archivers are paused, and a sender now counts only once it has flushed a recent marker, so the test caught it by chance. The test now reads the list of senders itself.
 
