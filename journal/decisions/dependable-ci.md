@@ -12,12 +12,19 @@ Each is from a fresh clone with `CI=true`, on 32 cores.
 | Commit | Other load | Result |
 | --- | --- | --- |
 | 66419ea5 | A load average of about 200 | Failed after 1,789 s, in four stages; see below |
+| 3ac1e8a2 | The machine's host took 13 to 21 of the 32 cores | `fleet` and `model` failed. Stopped after 22 minutes, with eight stages unfinished |
+
+At 66419ea5:
 
 - `race`: 74 packages did not build, because old files were deleted from the build cache during the run, to free the disk. No test failed.
 - `postgres-race`: `TestSlowLinkToAStandbyHidesNoPromotion/750ms`, a race of the test with a standby's flush.
 - `mutants`: three survived. One was caught only by chance, and two had lost their condition to a change of the set-up.
 - `kubernetes`: `TestThreeRegions` had 96.5% of its reads answered during the rolling upgrade, and 30% late. Its eight cores also ran two other suites, many copies at a time.
   On six cores of its own it had 922,776 of 922,776 in time. **The test is unchanged, and needs its own cores,** which `.ci/run` gives it.
+
+At 3ac1e8a2, 16 scenarios missed targets of readiness or service, and one schedule of the model failed. The two reports that were read had no violated promise, and 13 and 21 stolen cores.
+Separate cores thus do not separate stages: all share what the host grants. The stages that judge real processes now use at most two workers, while the others stay idle.
+That lowers the demand, and is no proof against such a host. Running a stage again after stolen time was rejected, because it would also hide intermittent faults.
 
 Single stages also passed beside that load, on seven shared cores: `fleet`, `race` and `plain` at 17f8f019, and `compatibility`, `clients` and `model` at b1349c36.
 
