@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/origin/cdc"
 	"example.com/lodestar/internal/verify/knownissue"
 )
 
@@ -89,10 +88,7 @@ func TestSetUpUndoesItsChangesOnceATableIsUnmapped(t *testing.T) {
 	f.expectQueryResult(stateQuery, "bids,offers,products,shared offers,other_bids,shared 3")
 	f.expectValue("offer:1:1", "10")
 
-	// Reload has replaced the mappings even if its wait for a marker times out.
-	if err := f.origin.Reload(t.Context(), f.config); !errors.Is(err, cdc.ErrBehind) {
-		f.requireNoError(err)
-	}
+	f.requireNoError(f.origin.Reload(t.Context(), f.config))
 	f.awaitMarkers()
 	f.applyAllStatements()
 	f.expectQueryResult(stateQuery, "products shared 1")

@@ -32,7 +32,7 @@ func (f *testFleet) expectSuspended(key string) {
 	if !slices.Contains(progress.LaggingFamilies, string(keyspace.GetFamily([]byte(key)))) {
 		f.Fatalf("LaggingFamilies is %q, expected the family of %s", progress.LaggingFamilies, key)
 	}
-	if row, err := f.readAtOrigin(key); err == nil {
+	if row, err := f.attemptReadAtOrigin(key); err == nil {
 		f.Fatalf("%s is %q at the origin, expected a refusal", key, row.Value)
 	}
 }

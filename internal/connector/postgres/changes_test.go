@@ -189,6 +189,7 @@ func TestMillionRowTransaction(t *testing.T) {
 		UPDATE products SET price = 0;
 		INSERT INTO products SELECT id, 1 FROM generate_series(101, %d) id;
 		UPDATE products SET price = 2 WHERE id <= 200`, rowCount))
+	f.waitUntilRecordCountReaches(rowCount)
 	f.expectValue("price:{1}", "2.00")
 	f.expectValue("price:{200}", "2.00")
 	f.expectValue(fmt.Sprintf("price:{%d}", rowCount), "1.00")
@@ -209,7 +210,7 @@ func TestReadsAreRefusedWhileDecodingIsBehind(t *testing.T) {
 	f.execute("UPDATE products SET price = 99")
 	time.Sleep(2 * time.Second)
 	f.expectRefusal("price:{1}")
-	if rows, err := f.readAtOrigin("price:{2}"); err == nil {
+	if rows, err := f.attemptReadAtOrigin("price:{2}"); err == nil {
 		t.Fatalf("ReadRows = %+v, expected an error", rows)
 	}
 	resume()

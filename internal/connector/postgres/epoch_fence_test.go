@@ -57,6 +57,7 @@ func TestConnectionIsUsedOnlyAfterAConfirmationOfTheEpoch(t *testing.T) {
 	resume := f.pauseLoop(f.logLoop)
 	proxy.delay.Store(0)
 	f.waitUntil("the origin has a session", func() bool { return f.backend.AwaitSession() != nil })
+	restoreTimeouts := f.useDefaultTimeouts()
 	f.backend.ApplyWrites([]origin.Write{{Key: []byte("price:{1}"), Value: []byte("7")}})()
 	if _, err := f.readAtOrigin("price:{2}"); err == nil || f.execute("SELECT price FROM products WHERE id = 1") != "1.00" {
 		t.Fatalf("the read's error is %v, expected neither it nor the write to reach the database", err)
@@ -68,6 +69,7 @@ func TestConnectionIsUsedOnlyAfterAConfirmationOfTheEpoch(t *testing.T) {
 		t.Error("the write connection was replaced, expected that to wait for the log")
 	}
 	resume()
+	restoreTimeouts()
 	f.write("price:{1}", "7", frontend.StatusOK)
 }
 
@@ -75,6 +77,7 @@ func TestConnectionIsUsedOnlyAfterAConfirmationOfTheEpoch(t *testing.T) {
 func TestBudgetHoldsAtTheServerThroughTakeovers(t *testing.T) {
 	f := newFleet(t, productsSchema, postgrestest.StatementLogSettings...)
 	f.budget = 240
+	f.useDefaultTimeouts() // They bound the queue of reads.
 	first, second := f.startReplicas()
 	ctx, stopLoad := context.WithCancel(t.Context())
 	var load sync.WaitGroup

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -72,6 +73,9 @@ type testFleet struct {
 	originDisk vfs.FS
 	// listeners maps each address to the loopback address that serves it.
 	listeners sync.Map
+	// backends has one for each start of an origin.
+	backends           []*cdc.Backend
+	hasDefaultTimeouts atomic.Bool
 
 	origin    *Origin
 	backend   *cdc.Backend
@@ -186,6 +190,10 @@ func (f *testFleet) startReplica(index int) *testReplica {
 			},
 			FS: cmp.Or[vfs.FS](f.originDisk, f.disk), Directory: "/" + name, InlineLimit: 4 << 10, GetWallTime: time.Now,
 		}, new(*f.config))
+		if err == nil {
+			f.backends = append(f.backends, r.GetBackend())
+			f.applyTimeouts()
+		}
 		return r.Origin, func() {
 			if err := r.Close(); err != nil {
 				f.Error(err)
@@ -208,8 +216,7 @@ func (f *testFleet) startNode() {
 			node, err = cache.New(loop, cache.Options{
 				Member: wire.Member{Name: "cache", Region: address.Region, RPCAddr: address.HostPort}, PartitionCount: testPartitionCount,
 				Origins: f.listOriginAddresses(), Logs: []rpc.Address{logAddress}, Admissions: []rpc.Address{admissionAddress},
-				// The timeout lets a write finish on a busy machine.
-				Memory: plan, RequestTimeout: 5 * time.Second, TransferRate: 64 << 20, FS: f.disk, DataDirectory: "/cache",
+				Memory: plan, RequestTimeout: raisedTimeout, TransferRate: 64 << 20, FS: f.disk, DataDirectory: "/cache",
 				Logger: logger, Registerer: prometheus.NewRegistry(), OnFatal: f.reportFatal,
 			})
 		})
@@ -299,6 +306,9 @@ func (f *testFleet) stopWaitingBackend(conn *pgconn.PgConn, pid int) (isStopped 
 func (f *testFleet) submit(request frontend.Request) frontend.Result {
 	results := make(chan frontend.Result, 1)
 	request.ReceivedAt, request.Done = clock.Now(), func(result frontend.Result) { results <- result }
+	if isWrite := request.Operation == frontend.OperationSet || request.Operation == frontend.OperationDelete; !isWrite || f.hasDefaultTimeouts.Load() {
+		request.Deadline = request.ReceivedAt.Add(nodeTimeout)
+	}
 	f.node.Submit(&request)
 	return <-results
 }
@@ -336,6 +346,7 @@ func (f *testFleet) expectValue(key, expected string) frontend.Result {
 
 func (f *testFleet) expectRefusal(key string) frontend.Result {
 	f.Helper()
+	defer f.useDefaultTimeouts()()
 	result := f.submit(frontend.Request{Key: []byte(key)})
 	if result.Status != frontend.StatusRefused {
 		f.Fatalf("%s is %.200q with status %d, expected a refusal", key, formatValue(result), result.Status)
@@ -349,6 +360,9 @@ func (f *testFleet) write(key, value string, expected frontend.Status) frontend.
 	request := frontend.Request{Operation: frontend.OperationSet, Key: []byte(key), Value: []byte(value)}
 	if value == absent {
 		request.Operation, request.Value = frontend.OperationDelete, nil
+	}
+	if expected == frontend.StatusUnknown {
+		defer f.useDefaultTimeouts()()
 	}
 	result := f.submitUntilAccepted(request)
 	if result.Status != expected {

@@ -12,7 +12,7 @@ import (
 func (f *testFleet) expectRefusedHistory() (statement string) {
 	f.Helper()
 	f.waitUntil("the origin asks for a confirmation", func() bool {
-		if row, err := f.readAtOrigin("price:{1}"); err == nil {
+		if row, err := f.attemptReadAtOrigin("price:{1}"); err == nil {
 			f.Fatalf("price:{1} = %q, expected a refusal before the confirmation", row.Value)
 		}
 		statement = findConfirmationStatement(f.backend.CheckAvailable())

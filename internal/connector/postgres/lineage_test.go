@@ -120,7 +120,7 @@ func TestPromotionOfAListedStandbyEndsTheSession(t *testing.T) {
 	f.executeAt(successor, "SELECT pg_promote()")
 	f.executeAt(successor, "UPDATE products SET price = 7 WHERE id = 1")
 	f.waitForStatus("several servers that take writes")
-	if _, err := f.backend.AwaitProgress(); err == nil {
+	if f.attemptProgress() == nil {
 		t.Fatal("AwaitProgress = nil, expected an error while both servers take writes")
 	}
 	f.requireNoError(f.server.Stop("immediate"))
@@ -134,7 +134,7 @@ func TestProgressNeedsADialFromAfterTheRequest(t *testing.T) {
 	for range 3 {
 		f.expectValue("price:{1}", "1.00")
 		proxy.target.Store(standby)
-		if _, err := f.backend.AwaitProgress(); err == nil {
+		if f.attemptProgress() == nil {
 			t.Fatal("AwaitProgress = nil, expected an error after the endpoint has moved")
 		}
 		proxy.target.Store(f.server)
@@ -166,7 +166,7 @@ func TestRejectedLoginsKeepTheSessionUntilTheEndpointMoves(t *testing.T) {
 				}
 				f.waitUntil("the standby has the change", func() bool { return f.executeAt(other, "SELECT price FROM products WHERE id = 2") == "8.00" })
 				proxy.target.Store(other)
-				if _, err := f.backend.AwaitProgress(); err == nil {
+				if f.attemptProgress() == nil {
 					t.Fatal("AwaitProgress = nil, expected an error after the endpoint has moved")
 				}
 			})
@@ -236,7 +236,7 @@ func TestReadOnlyDatabaseFencesTheOnlyHost(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f, _ := startFleetWithPassword(t)
 			f.execute("ALTER ROLE shop PASSWORD '" + password + "'; ALTER DATABASE postgres SET default_transaction_read_only = on")
-			if _, err := f.backend.AwaitProgress(); err == nil {
+			if f.attemptProgress() == nil {
 				t.Fatal("AwaitProgress = nil, expected an error for a read-only database")
 			}
 		})
@@ -403,7 +403,7 @@ func TestMissingPasswordFileKeepsTheSessionUntilTheEndpointMoves(t *testing.T) {
 		t.Fatalf("Connect = %v, expected an error that names password_file", err)
 	}
 	proxy.target.Store(other)
-	if _, err := f.backend.AwaitProgress(); err == nil {
+	if f.attemptProgress() == nil {
 		t.Fatal("AwaitProgress = nil, expected an error after the endpoint has moved")
 	}
 }

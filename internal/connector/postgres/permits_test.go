@@ -61,7 +61,7 @@ func TestQueuedReadObeysALoweredBudget(t *testing.T) {
 	saved := make(chan error, 1)
 	f.origin.env.Do(func() { f.origin.SetBudget(20, func(err error) { saved <- err }) })
 	f.requireNoError(<-saved)
-	if _, err := f.readAtOrigin("price:{2}"); err == nil {
+	if _, err := f.attemptReadAtOrigin("price:{2}"); err == nil {
 		t.Error("a key was queried while 20 of 20 permits were in use, expected a timeout")
 	}
 }

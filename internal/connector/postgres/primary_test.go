@@ -108,6 +108,7 @@ func (f *testFleet) alterSystem(setting string) {
 // expectValueOrRefusal reads key once, without STRICT.
 func (f *testFleet) expectValueOrRefusal(key, expected string) {
 	f.Helper()
+	defer f.useDefaultTimeouts()()
 	if result := f.submit(frontend.Request{Key: []byte(key)}); result.Status != frontend.StatusRefused && formatValue(result) != expected {
 		f.Fatalf("%s is %q, expected %q or a refusal", key, formatValue(result), expected)
 	}

@@ -33,7 +33,7 @@ func TestRejectedLoginHidesNoPromotion(t *testing.T) {
 			f.executeAt(successor, "SELECT pg_promote()")
 			f.executeAt(successor, "UPDATE products SET price = 7 WHERE id = 1")
 			f.waitForStatus("may have been promoted")
-			if _, err := f.backend.AwaitProgress(); err == nil {
+			if f.attemptProgress() == nil {
 				t.Fatal("AwaitProgress = nil, expected an error while the successor rejects the login")
 			}
 			if outcome := f.backend.ApplyWrites([]origin.Write{{Key: []byte("price:{2}"), Value: []byte("3")}})()[0]; outcome.Status != wire.WriteRefused {

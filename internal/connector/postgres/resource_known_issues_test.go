@@ -22,7 +22,7 @@ func TestBulkUpdateAboveTheStreamRateDelaysNoOtherFamily(t *testing.T) {
 	f.start(priceTable, bodyTable).expectValue("price:{1}", "1.00")
 	proxy.delay.Store(int64(20 * time.Millisecond))
 	f.execute("INSERT INTO pages SELECT generate_series(1, 200), repeat('x', 100000)")
-	_, symptom := f.readAtOrigin("price:{1}")
+	_, symptom := f.attemptReadAtOrigin("price:{1}")
 	if symptom != nil && !errors.Is(symptom, cdc.ErrBehind) {
 		t.Fatal(symptom)
 	}

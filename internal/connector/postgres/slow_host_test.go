@@ -37,6 +37,19 @@ func (f *testFleet) pausePostmaster(server *postgrestest.Server) func() {
 	return func() { f.requireNoError(syscall.Kill(processID, syscall.SIGCONT)) }
 }
 
+// waitUntilMarkersAreTimelyFor returns once each marker, and at least one, has met the timeout of production for duration.
+func (f *testFleet) waitUntilMarkersAreTimelyFor(duration time.Duration) {
+	f.Helper()
+	f.waitUntil(fmt.Sprint("each marker is acknowledged in time for ", duration), func() bool {
+		for deadline := time.Now().Add(duration); f.attemptProgress() == nil; {
+			if time.Now().After(deadline) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
 // A link that is slower than a marker's timeout is an outage of the standby, until that is withdrawn.
 func TestSlowLinkToAStandbyHidesNoPromotion(t *testing.T) {
 	t.Parallel()
@@ -49,14 +62,12 @@ func TestSlowLinkToAStandbyHidesNoPromotion(t *testing.T) {
 			f.expectValue("price:{1}", "1.00")
 			target := f.connector.standbyPolicy.Load().listAddresses()[1]
 			f.waitUntilPromotable(target)
-			expectProgress := func() { f.expectProgressFor(cdc.EvidenceTimeout) }
+			expectProgress := func() { f.waitUntilMarkersAreTimelyFor(cdc.EvidenceTimeout) }
 			if proxy.delay.Store(int64(delay)); delay > cdc.EvidenceTimeout {
 				f.waitForStatus(target)
 				f.withdrawStandby(target)
 			} else if 3*delay > cdc.EvidenceTimeout { // A marker takes two round trips, or three if the second query precedes the standby's flush.
-				expectProgress = func() {
-					f.waitUntil("a marker is acknowledged in time", func() bool { _, err := f.backend.AwaitProgress(); return err == nil })
-				}
+				expectProgress = func() { f.waitUntilMarkersAreTimelyFor(0) }
 			}
 			expectProgress()
 			f.stopOrigin()
@@ -97,7 +108,7 @@ func TestUnfencedFormerPrimaryIsRefusedWhileItsSuccessorIsUnreachable(t *testing
 	f.promoteStandby(successor)
 	for range 2 {
 		f.expectNoProgress()
-		if entry, err := f.readAtOrigin("price:{1}"); err == nil {
+		if entry, err := f.attemptReadAtOrigin("price:{1}"); err == nil {
 			t.Fatalf("price:{1} = %q, expected a refusal", entry.Value)
 		}
 		f.waitForStatus("may have been promoted")

@@ -235,7 +235,7 @@ func TestSlotlessStandbyThatWasPromotedWhileTheOriginWasDownIsKnownOnlyFromURL(t
 			}
 			f.startOrigin()
 			f.waitUntil("a marker counts, or a standby is missing", func() bool {
-				_, err = f.backend.AwaitProgress()
+				err = f.attemptProgress()
 				return err == nil || f.connector.getStandbyMonitor().describeMissing() != nil
 			})
 			if (err != nil) != isListed {

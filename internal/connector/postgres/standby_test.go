@@ -83,7 +83,7 @@ func (f *testFleet) waitUntilFollowing(timeline uint32) {
 
 func (f *testFleet) expectNoProgress() {
 	f.Helper()
-	if _, err := f.backend.AwaitProgress(); err == nil {
+	if f.attemptProgress() == nil {
 		f.Fatal("AwaitProgress = nil, expected an error while a standby may have been promoted")
 	}
 }
@@ -91,7 +91,7 @@ func (f *testFleet) expectNoProgress() {
 func (f *testFleet) expectProgressFor(duration time.Duration) {
 	f.Helper()
 	for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
-		_, err := f.backend.AwaitProgress()
+		_, err := f.awaitProgress()
 		f.requireNoError(err)
 	}
 }
@@ -147,7 +147,7 @@ func (f *testFleet) startProofs() (stop func()) {
 	var isStopped atomic.Bool
 	proofs.Go(func() {
 		for !isStopped.Load() {
-			if _, err := f.backend.AwaitProgress(); err != nil {
+			if _, err := f.awaitProgress(); err != nil {
 				f.Errorf("AwaitProgress = %v, expected nil", err)
 				return
 			}
@@ -168,6 +168,7 @@ func TestPromotionOfAnUnlistedStandbyStopsEveryResult(t *testing.T) {
 			standby := f.startNamedStandby("second", hasSlot)
 			f.write("price:{2}", "5", frontend.StatusOK)
 			f.promoteStandby(standby)
+			f.useDefaultTimeouts()
 			if price := f.executeAt(standby, "SELECT price FROM products WHERE id = 2"); price != "5.00" {
 				t.Fatalf("the successor has %s, expected the acknowledged 5.00", price)
 			}
@@ -243,9 +244,7 @@ func TestAttachedStandbyThatFlushesNothingStopsProgress(t *testing.T) {
 			resume := (&testFleet{T: t, server: second}).pauseBackend("backend_type = 'walreceiver'")
 			f.expectNoProgress()
 			f.waitForStatus(target + `": it has not flushed`)
-			if missing := f.connector.getStandbyMonitor().listMissing(); len(missing) != 1 {
-				t.Fatalf("missing standbys are %v, expected only the second", missing)
-			}
+			f.waitUntil("only the second standby is missing", func() bool { return len(f.connector.getStandbyMonitor().listMissing()) == 1 })
 			f.withdrawStandby(target)
 			f.expectProgressFor(time.Second)
 			_, err := f.origin.RestoreStandby(target)

@@ -16,7 +16,7 @@ import (
 func (f *testFleet) waitUntilListed(count int) {
 	f.Helper()
 	f.waitUntil("the origin has counted the senders", func() bool {
-		_, _ = f.backend.AwaitProgress() // It makes the origin list them.
+		_ = f.attemptProgress() // It makes the origin list them.
 		monitor := f.connector.getStandbyMonitor()
 		if monitor == nil {
 			return false

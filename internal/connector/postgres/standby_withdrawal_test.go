@@ -110,8 +110,7 @@ func TestCreateLogRevivesNoWithdrawal(t *testing.T) {
 	f.promoteStandby(standby)
 	f.startOrigin()
 	f.waitUntil("a marker counts, or a standby is missing", func() bool {
-		_, err := f.backend.AwaitProgress()
-		return err == nil || f.connector.getStandbyMonitor().describeMissing() != nil
+		return f.attemptProgress() == nil || f.connector.getStandbyMonitor().describeMissing() != nil
 	})
 	f.expectNoProgress()
 }

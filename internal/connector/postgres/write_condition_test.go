@@ -145,6 +145,7 @@ func TestUnmetConditionIsRefusedWithoutEvidence(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	f.write("price:{1}", "2", frontend.StatusOK)
 	defer f.pauseBackend("backend_type = 'walsender'")()
+	f.useDefaultTimeouts()
 	f.applyGroup(expectedWrite{"price:{1}", "3", ifAbsent, wire.WriteRefused})
 }
 

@@ -23,9 +23,14 @@ var ErrBehind = errors.New("decoding of the database's changes is behind")
 //   - each commit that was visible before the call has its records, or a discard of its family, up to that index.
 //     Of the lagging families, that holds only for keys. Of the suspended ones, it holds once their generations continue.
 func (s *session) awaitProgress(keys ...[]byte) (markerProgress, error) {
-	for deadline := s.scheduler.Now().Add(EvidenceTimeout); s.scheduler.Now().Before(deadline); {
-		m := s.markers.requestMarker(keys...)
+	startedAt := s.scheduler.Now()
+	hasTimeLeft := func() bool { return s.scheduler.Now().Sub(startedAt) < s.limits.Load().raiseTimeout(EvidenceTimeout) }
+	for hasTimeLeft() {
+		requestedAt, m := s.scheduler.Now(), s.markers.requestMarker(keys...)
 		if err := s.awaitMarker(m); err != nil {
+			if s.scheduler.Now().Sub(requestedAt) >= EvidenceTimeout && hasTimeLeft() {
+				continue
+			}
 			return markerProgress{}, err
 		}
 		if keys = slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool { return !m.deferredKeys[string(key)] }); len(keys) == 0 {

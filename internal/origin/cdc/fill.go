@@ -58,7 +58,8 @@ func (r *filler) ReadRows(keys [][]byte, reserve origin.ReserveFunc) []origin.Re
 
 func (r *filler) attemptFills(s *session, fills []*fill, reserve origin.ReserveFunc) {
 	var queries []*keyRead
-	families, deadline := r.history.GetFamilies(), r.scheduler.Now().Add(readTimeout)
+	timeout := s.limits.Load().raiseTimeout(readTimeout)
+	families, deadline := r.history.GetFamilies(), r.scheduler.Now().Add(timeout)
 	for _, f := range fills {
 		f.query = keyRead{reserve: reserve, deadline: deadline, state: origin.Write{Key: f.key, IsDelete: true}}
 		needsQuery, err := r.prepareFill(f, families)
@@ -68,7 +69,7 @@ func (r *filler) attemptFills(s *session, fills []*fill, reserve origin.ReserveF
 		}
 	}
 	if len(queries) > 0 {
-		if err := s.queries.submitRequest(s.ctx, &queryRequest{reads: queries}, readTimeout); err != nil {
+		if err := s.queries.submitRequest(s.ctx, &queryRequest{reads: queries}, timeout); err != nil {
 			failReads(queries, err)
 		}
 	}

@@ -28,6 +28,9 @@ type Limits struct {
 	MinTombstoneCount uint64
 	// MaxValueBytes is the size of the store's rows from which it keeps digests instead of values.
 	MaxValueBytes uint64
+	// MinRequestTimeout raises each timeout of a request's wait for a session, a query or a marker. It is 0 in production.
+	// A test that is not about those timeouts sets it, to outlast a stall of its host. Each marker still has only EvidenceTimeout.
+	MinRequestTimeout time.Duration
 }
 
 // DefaultLimits are those of production.
@@ -37,6 +40,10 @@ var DefaultLimits = Limits{
 }
 
 type limitHolder = atomic.Pointer[Limits]
+
+func (l *Limits) raiseTimeout(timeout time.Duration) time.Duration {
+	return max(timeout, l.MinRequestTimeout)
+}
 
 // ChangeLimits applies change to a running origin. Calls must not overlap.
 func (b *Backend) ChangeLimits(change func(*Limits)) {

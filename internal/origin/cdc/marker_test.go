@@ -1,6 +1,7 @@
 package cdc
 
 import (
+	"cmp"
 	"errors"
 	"testing"
 	"testing/synctest"
@@ -23,7 +24,9 @@ func (s *stubSession) BeginConfirmation() Confirmation {
 func (s *stubSession) CheckMarkerConnection() error { return s.connectionErr }
 
 func newTestSession(t *testing.T, source Session) *session {
-	return &session{ctx: t.Context(), scheduler: task.System{}, source: source, markers: newMarkerQueue(task.System{})}
+	limits := new(limitHolder)
+	limits.Store(&DefaultLimits)
+	return &session{ctx: t.Context(), scheduler: task.System{}, limits: limits, source: source, markers: newMarkerQueue(task.System{})}
 }
 
 func TestProgressNeedsAnAppliedAndConfirmedMarker(t *testing.T) {
@@ -45,6 +48,26 @@ func TestProgressNeedsAnAppliedAndConfirmedMarker(t *testing.T) {
 			t.Fatalf("awaitEvidence = %d, %v, expected the error of the confirmation", index, err)
 		}
 	})
+}
+
+func TestOnlyAnExpiredMarkerIsRepeatedWithinMinRequestTimeout(t *testing.T) {
+	for _, test := range []struct {
+		minTimeout, expected time.Duration
+		confirmationErr      error
+	}{
+		{DefaultLimits.MinRequestTimeout, EvidenceTimeout, nil},
+		{3 * EvidenceTimeout, 3 * EvidenceTimeout, nil},
+		{3 * EvidenceTimeout, 0, errors.New("the server was replaced")},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s, startedAt := newTestSession(t, &stubSession{confirmationErr: test.confirmationErr}), time.Now()
+			s.limits.Store(&Limits{MinRequestTimeout: test.minTimeout})
+			close(s.markers.requestMarker().committed)
+			if _, err := s.awaitProgress(); !errors.Is(err, cmp.Or(test.confirmationErr, ErrBehind)) || time.Since(startedAt) != test.expected {
+				t.Errorf("awaitProgress = %v after %v, expected the failure of %+v", err, time.Since(startedAt), test)
+			}
+		})
+	}
 }
 
 func TestDeferredKeyWaitsForAnotherMarker(t *testing.T) {

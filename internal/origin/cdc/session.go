@@ -23,6 +23,7 @@ type session struct {
 	ctx       context.Context
 	fail      context.CancelCauseFunc
 	scheduler task.Scheduler
+	limits    *limitHolder
 	source    Session
 	// prepared is nil unless source is from it.
 	prepared *preparation
@@ -73,7 +74,7 @@ func (r *sessionRunner) getFailure() error { return loadError(&r.failure) }
 
 // awaitSession returns the current session. It waits for one unless the last attempt has failed.
 func (r *sessionRunner) awaitSession() (*session, error) {
-	for deadline := r.Scheduler.Now().Add(sessionTimeout); ; r.Scheduler.Wait(pollInterval) {
+	for deadline := r.Scheduler.Now().Add(r.limits.Load().raiseTimeout(sessionTimeout)); ; r.Scheduler.Wait(pollInterval) {
 		if s := r.current.Load(); s != nil {
 			return s, nil
 		}
@@ -86,7 +87,7 @@ func (r *sessionRunner) awaitSession() (*session, error) {
 // awaitConfirmedSession is awaitSession for a caller that uses the session's connections itself.
 func (r *sessionRunner) awaitConfirmedSession() (*session, error) {
 	s, err := r.awaitSession()
-	if err == nil && r.Scheduler.Wait(sessionTimeout, s.confirmed, s.ctx.Done()) != 0 {
+	if err == nil && r.Scheduler.Wait(r.limits.Load().raiseTimeout(sessionTimeout), s.confirmed, s.ctx.Done()) != 0 {
 		return nil, ErrDisconnected
 	}
 	return s, err
@@ -123,7 +124,7 @@ func (r *sessionRunner) runSessions(ctx context.Context) error {
 
 // runSession returns what ended the session.
 func (r *sessionRunner) runSession(ctx context.Context) (err error) {
-	s := &session{scheduler: r.Scheduler, markers: newMarkerQueue(r.Scheduler), queries: newQueryQueue(r.Scheduler), confirmed: make(chan struct{})}
+	s := &session{scheduler: r.Scheduler, limits: r.limits, markers: newMarkerQueue(r.Scheduler), queries: newQueryQueue(r.Scheduler), confirmed: make(chan struct{})}
 	if s.prepared, r.prepared = r.prepared, nil; s.prepared != nil {
 		s.ctx, s.fail = s.prepared.ctx, s.prepared.fail
 		r.Scheduler.Go(func() {

@@ -1,0 +1,68 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/lodestar/internal/origin"
+	"example.com/lodestar/internal/origin/cdc"
+)
+
+// A stall of the host expires the product's timeouts of 1 to 2 s, and a request is then rightly refused or unknown.
+// So a testFleet has raised ones, and a check that needs a timeout calls useDefaultTimeouts.
+const (
+	raisedTimeout = 30 * time.Second
+	// nodeTimeout is the node's timeout for each read, which the fixture repeats after a refusal, and for a write under useDefaultTimeouts.
+	nodeTimeout = 5 * time.Second
+)
+
+// raiseStatementTimeouts is for the whole package, because no test is about the server's timeouts. statementTimeout remains.
+func raiseStatementTimeouts() {
+	for _, settings := range []map[string]string{readSettings, writeSettings} {
+		settings["statement_timeout"] = fmt.Sprint(raisedTimeout.Milliseconds())
+	}
+}
+
+// useDefaultTimeouts gives each origin of the fleet, also a later one, the timeouts of production until restore is called.
+func (f *testFleet) useDefaultTimeouts() (restore func()) {
+	previous := f.hasDefaultTimeouts.Swap(true)
+	f.applyTimeouts()
+	return func() {
+		f.hasDefaultTimeouts.Store(previous)
+		f.applyTimeouts()
+	}
+}
+
+func (f *testFleet) applyTimeouts() {
+	timeout := raisedTimeout
+	if f.hasDefaultTimeouts.Load() {
+		timeout = cdc.DefaultLimits.MinRequestTimeout
+	}
+	for _, backend := range f.backends {
+		backend.ChangeLimits(func(l *cdc.Limits) { l.MinRequestTimeout = timeout })
+	}
+}
+
+// attemptProgress waits for one marker, with the timeouts of production.
+func (f *testFleet) attemptProgress() error {
+	defer f.useDefaultTimeouts()()
+	_, err := f.backend.AwaitProgress()
+	return err
+}
+
+// attemptReadAtOrigin is readAtOrigin with the timeouts of production.
+func (f *testFleet) attemptReadAtOrigin(key string) (origin.Row, error) {
+	defer f.useDefaultTimeouts()()
+	return f.readAtOrigin(key)
+}
+
+// awaitProgress also outlasts otherAddressTimeout, which refuses one marker before the address counts as down.
+func (f *testFleet) awaitProgress() (progress origin.Progress, err error) {
+	for deadline := time.Now().Add(raisedTimeout); ; {
+		if progress, err = f.backend.AwaitProgress(); !errors.Is(err, context.DeadlineExceeded) || time.Now().After(deadline) {
+			return progress, err
+		}
+	}
+}
