@@ -22,7 +22,7 @@ func (f *testFleet) expectRowsAtOrigin(family string, keyCount int, query string
 	}
 	expected := strings.Split(f.execute(fmt.Sprintf("SELECT string_agg(coalesce((%s)::text, '%s'), '|' ORDER BY requested) FROM generate_series(1, %d) requested",
 		strings.ReplaceAll(query, "$1", "requested"), absent, keyCount)), "|")
-	// Under the race detector, Pebble records a stack trace for each read, so a large change outlasts one EvidenceTimeout.
+	// Under the race detector, Pebble records a stack trace for each read, so a large change can outlast raisedTimeout.
 	f.waitUntil("the origin has applied every change", func() bool {
 		_, err := f.backend.AwaitProgress()
 		if !errors.Is(err, cdc.ErrBehind) {

@@ -182,7 +182,7 @@ func (f *testFleet) startOrigin() {
 
 func (f *testFleet) startReplica(index int) *testReplica {
 	r, name := new(testReplica), getReplicaName(index)
-	r.stop = f.startRole(newAddress(name), func(loop *rpc.Loop, logger *slog.Logger) (_ rpc.Handler, _ func(), err error) {
+	stopRole := f.startRole(newAddress(name), func(loop *rpc.Loop, logger *slog.Logger) (_ rpc.Handler, _ func(), err error) {
 		r.Origin, err = Start(loop, host.Options{
 			Options: origin.Options{
 				Address: newAddress(name).HostPort, Replicas: f.listReplicas(), ReplicaIndex: index, LockID: uint64(index + 1),
@@ -190,16 +190,19 @@ func (f *testFleet) startReplica(index int) *testReplica {
 			},
 			FS: cmp.Or[vfs.FS](f.originDisk, f.disk), Directory: "/" + name, InlineLimit: 4 << 10, GetWallTime: time.Now,
 		}, new(*f.config))
-		if err == nil {
-			f.backends = append(f.backends, r.GetBackend())
-			f.applyTimeouts()
-		}
 		return r.Origin, func() {
 			if err := r.Close(); err != nil {
 				f.Error(err)
 			}
 		}, err
 	})
+	f.backends = append(f.backends, r.GetBackend())
+	f.applyTimeouts()
+	r.stop = func() {
+		setMinRequestTimeout(r.GetBackend(), 0) // The role's end waits for its requests.
+		stopRole()
+	}
+	f.Cleanup(r.stop)
 	return r
 }
 

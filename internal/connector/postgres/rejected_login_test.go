@@ -69,11 +69,12 @@ func TestMoveOfASecondAddressFailsTheNextDial(t *testing.T) {
 	copied := f.startBaseBackup()
 	second := f.listSecondAddressWithPassword()
 	s := f.connector.session.Load()
-	second.target.Store(copied)
+	f.moveSecondAddress(second, copied)
 	dialed := s.requestDial()
 	if <-dialed.done; dialed.err == nil {
 		t.Fatal("the dial succeeded, expected an error after the second address has moved")
 	}
+	f.expectNoProgress()
 	f.waitForStatus(errSeveralPrimaries.Error())
 }
 

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestar/internal/config"
+	"example.com/lodestar/internal/connector/postgres/postgrestest"
 	"example.com/lodestar/internal/status"
 )
 
@@ -20,6 +21,15 @@ func (f *testFleet) listSecondAddress() *testProxy {
 		return monitor != nil && len(monitor.listPrimaryAddresses()) == 1 && len(standbys) == 2 && standbys[1].State == status.StandbyPrimary
 	})
 	return proxy
+}
+
+// moveSecondAddress first waits until each dial checks proxy, which a login of over otherAddressTimeout suspends.
+func (f *testFleet) moveSecondAddress(proxy *testProxy, target *postgrestest.Server) {
+	f.Helper()
+	f.waitUntil("the second address does not count as down", func() bool {
+		return f.attemptProgress() == nil && len(f.connector.getStandbyMonitor().listPrimaryAddresses()) == 1
+	})
+	proxy.target.Store(target)
 }
 
 func TestSilentSecondAddressHidesNoUnlistedStandby(t *testing.T) {
@@ -41,7 +51,7 @@ func TestMoveOfASecondAddressToACopyStopsTheNextMarker(t *testing.T) {
 	restored := f.startBaseBackup()
 	proxy := f.listSecondAddress()
 	f.expectValue("price:{1}", "1.00")
-	proxy.target.Store(restored)
+	f.moveSecondAddress(proxy, restored)
 	f.expectNoProgress()
 	f.waitForStatus(errSeveralPrimaries.Error())
 }
@@ -52,7 +62,7 @@ func TestSilentSecondAddressRefusesItsMarkerAndThenCountsAsDown(t *testing.T) {
 	proxy := f.listSecondAddress()
 	resume := f.pausePostmaster(restored)
 	defer resume()
-	proxy.target.Store(restored)
+	f.moveSecondAddress(proxy, restored)
 	f.expectNoProgress()
 	f.expectValue("price:{1}", "1.00")
 	resume()

@@ -38,11 +38,15 @@ func (f *testFleet) useDefaultTimeouts() (restore func()) {
 func (f *testFleet) applyTimeouts() {
 	timeout := raisedTimeout
 	if f.hasDefaultTimeouts.Load() {
-		timeout = cdc.DefaultLimits.MinRequestTimeout
+		timeout = 0
 	}
 	for _, backend := range f.backends {
-		backend.ChangeLimits(func(l *cdc.Limits) { l.MinRequestTimeout = timeout })
+		setMinRequestTimeout(backend, timeout)
 	}
+}
+
+func setMinRequestTimeout(backend *cdc.Backend, timeout time.Duration) {
+	backend.ChangeLimits(func(l *cdc.Limits) { l.MinRequestTimeout = timeout })
 }
 
 // attemptProgress waits for one marker, with the timeouts of production.

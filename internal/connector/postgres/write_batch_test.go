@@ -270,6 +270,7 @@ func TestWritesThatNeedTheirOwnTransactionsAreAllAnswered(t *testing.T) {
 func TestConditionalWritesBeyondOneGroupAreAllAnswered(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
 	f.expectValue("price:{1}", "1.00")
+	f.useDefaultTimeouts()
 	const count = origin.MinTakenWrites + 50
 	var last frontend.Result
 	var lastValue, pendingCount int

@@ -40,7 +40,7 @@ func newWriteGroup(w *writer, writes []*pendingWrite) *writeGroup {
 		postponeAt = now.Add(writes[index].Deadline.Sub(now) / groupTimeDivisor)
 	}
 	return &writeGroup{
-		writer: w, writes: writes, postponeAt: postponeAt, batchLimit: maxBatchWrites, probeDeadline: time.Now().Add(groupLockTimeout),
+		writer: w, writes: writes, postponeAt: postponeAt, batchLimit: maxBatchWrites, probeDeadline: time.Now().Add(w.session.core.RaiseTimeout(groupLockTimeout)),
 		fullTimeout: min(groupLockTimeout/time.Duration(min(max(len(writes), 1), origin.MinTakenWrites)), lockTimeout),
 	}
 }

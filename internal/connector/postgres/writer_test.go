@@ -2,7 +2,9 @@ package postgres
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"example.com/lodestar/internal/clock"
@@ -70,23 +72,28 @@ func TestRejectedWriteFailsAlone(t *testing.T) {
 		{"catalog:{4}", `{"name": null}`, "not-null"},
 		{"price:{1}", "3", ""},
 	}
-	var requests []*frontend.Request
-	results := make([]chan frontend.Result, len(writes))
-	for index, write := range writes {
-		results[index] = make(chan frontend.Result, 1)
-		requests = append(requests, &frontend.Request{
-			Operation: frontend.OperationSet, Key: []byte(write.key), Value: []byte(write.value), ReceivedAt: clock.Now(),
-			Done: func(result frontend.Result) { results[index] <- result },
-		})
-	}
-	f.node.Submit(requests...)
+	results := make([]frontend.Result, len(writes))
+	f.waitUntil("no write is refused", func() bool {
+		var requests []*frontend.Request
+		var answered sync.WaitGroup
+		answered.Add(len(writes))
+		for index, write := range writes {
+			requests = append(requests, &frontend.Request{
+				Operation: frontend.OperationSet, Key: []byte(write.key), Value: []byte(write.value), ReceivedAt: clock.Now(),
+				Done: func(result frontend.Result) { results[index] = result; answered.Done() },
+			})
+		}
+		f.node.Submit(requests...)
+		answered.Wait()
+		return !slices.ContainsFunc(results, func(result frontend.Result) bool { return result.Status == frontend.StatusRefused })
+	})
 	for index, write := range writes {
 		expected := frontend.StatusInvalid
 		if write.expectedReason == "" {
 			expected = frontend.StatusOK
 		}
-		if result := <-results[index]; result.Status != expected || !strings.Contains(result.Reason, write.expectedReason) {
-			t.Errorf("write of %q to %s has status %d (%s), expected %d (%s)", write.value, write.key, result.Status, result.Reason, expected, write.expectedReason)
+		if result := results[index]; result.Status != expected || !strings.Contains(result.Reason, write.expectedReason) {
+			t.Errorf("write of %.100q to %s has status %d (%s), expected %d (%s)", write.value, write.key, result.Status, result.Reason, expected, write.expectedReason)
 		}
 	}
 	f.expectValue("price:{1}", "3.00")

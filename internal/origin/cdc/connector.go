@@ -107,6 +107,8 @@ type SessionOptions struct {
 	RequestMarker func()
 	// ReportUnavailable has requests refused with cause, instead of waiting for a session that will be slow to start.
 	ReportUnavailable func(cause error)
+	// RaiseTimeout applies Limits.MinRequestTimeout to a timeout that refuses a request.
+	RaiseTimeout func(time.Duration) time.Duration
 }
 
 // Session is a set of connections to one run of one server. They fail together, so a marker says something about

@@ -28,7 +28,7 @@ type Limits struct {
 	MinTombstoneCount uint64
 	// MaxValueBytes is the size of the store's rows from which it keeps digests instead of values.
 	MaxValueBytes uint64
-	// MinRequestTimeout raises each timeout of a request's wait for a session, a query or a marker. It is 0 in production.
+	// MinRequestTimeout raises each timeout of a request's wait for a session, a query, earlier writes or a marker. It is 0 in production.
 	// A test that is not about those timeouts sets it, to outlast a stall of its host. Each marker still has only EvidenceTimeout.
 	MinRequestTimeout time.Duration
 }

@@ -72,13 +72,17 @@ type sessionRunner struct {
 
 func (r *sessionRunner) getFailure() error { return loadError(&r.failure) }
 
+func (r *sessionRunner) raiseTimeout(timeout time.Duration) time.Duration {
+	return r.limits.Load().raiseTimeout(timeout)
+}
+
 // awaitSession returns the current session. It waits for one unless the last attempt has failed.
 func (r *sessionRunner) awaitSession() (*session, error) {
-	for deadline := r.Scheduler.Now().Add(r.limits.Load().raiseTimeout(sessionTimeout)); ; r.Scheduler.Wait(pollInterval) {
+	for startedAt := r.Scheduler.Now(); ; r.Scheduler.Wait(pollInterval) {
 		if s := r.current.Load(); s != nil {
 			return s, nil
 		}
-		if r.failure.Load() != nil || r.Scheduler.Now().After(deadline) {
+		if r.failure.Load() != nil || r.Scheduler.Now().Sub(startedAt) > r.raiseTimeout(sessionTimeout) {
 			return nil, ErrDisconnected
 		}
 	}
@@ -87,7 +91,7 @@ func (r *sessionRunner) awaitSession() (*session, error) {
 // awaitConfirmedSession is awaitSession for a caller that uses the session's connections itself.
 func (r *sessionRunner) awaitConfirmedSession() (*session, error) {
 	s, err := r.awaitSession()
-	if err == nil && r.Scheduler.Wait(r.limits.Load().raiseTimeout(sessionTimeout), s.confirmed, s.ctx.Done()) != 0 {
+	if err == nil && r.Scheduler.Wait(r.raiseTimeout(sessionTimeout), s.confirmed, s.ctx.Done()) != 0 {
 		return nil, ErrDisconnected
 	}
 	return s, err
@@ -166,7 +170,7 @@ func (r *sessionRunner) runSession(ctx context.Context) (err error) {
 func (r *sessionRunner) openSession(s *session) (closeSession func(), err error) {
 	options := SessionOptions{
 		History: r.history, Epoch: Epoch{r.history.store.GetLogID(), r.server.getEpoch()}, ConfirmEpoch: r.server.confirmEpoch,
-		Fail: s.fail, RunInTurn: r.server.runInTurn,
+		Fail: s.fail, RunInTurn: r.server.runInTurn, RaiseTimeout: r.raiseTimeout,
 		RequestMarker: func() { s.markers.requestMarker() }, ReportUnavailable: func(cause error) { r.failure.Store(&cause) },
 	}
 	if s.prepared != nil {
