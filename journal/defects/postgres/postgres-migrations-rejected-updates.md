@@ -24,5 +24,22 @@ A second model tester found these on real processes.
 ## Open
 
 - **The last of those remains on version 18**, where its test is an expected failure, and for a table with a generated column. There `FULL` fails all updates after a virtual column is added, and the application's index after any replacement of its constraint.
-  Both were judged more frequent, without a measurement. An own index on only the key's columns would survive all three, but keeps enforcing a dropped constraint, and adds races to `ON CONFLICT ON CONSTRAINT`. It was not built.
+  Both were judged more frequent, without a measurement. An own index on only the key's columns would survive all three, but keeps enforcing a dropped constraint, and adds races to `ON CONFLICT ON CONSTRAINT`. The table below has both.
 - **With shards in one database, the set-up leaves the application's index as the identity**, because it takes the other shards' publications for foreign ones. Untried: leaving those out.
+
+## No identity is harmless on version 18
+
+Each identity was tried in SQL on a published table with a `serial` primary key and a unique constraint on the key. The upserts were 40,000 `ON CONFLICT ON CONSTRAINT` statements from four connections, four for each new key.
+
+| Identity | Constraint replaced | Primary key's column replaced | Virtual column added | Duplicate after the constraint is dropped | Failed upserts |
+| --- | --- | --- | --- | --- | --- |
+| The application's index, as in release 5d96ac2b | Updates fail | | | Updates fail | 0 |
+| An own index with the primary key, as now | | Updates fail | | | 0 |
+| `FULL`, with `publish_generated_columns = stored` | | | Updates fail | | 0 |
+| An own index on only the key | | | | Rejected | 197 |
+
+- **`FULL` was built (@HASH@), and removed.** It passed `TestReplacementOfThePrimaryKeysColumnRejectsNoUpdate`, and failed `TestSetUpNeverMakesATableRejectUpdates`, which adds a virtual column, the default kind on version 18.
+  It also logs each old row, and its change of the publication discards a running fleet's entries.
+- **The index on only the key was not built.** It fails statements without any migration, and does not help a second key beside a family on the primary key, whose identity needs that column.
+- **Untried.** An event trigger could repair the identity within the migration, but only a superuser can create or restore one.
+  An origin that owned the publication could remove a table that has lost its identity, which shortens the failures to about a marker's interval while it runs.

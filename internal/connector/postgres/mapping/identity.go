@@ -23,7 +23,7 @@ const (
 		"and an update of its columns waits for the transactions that reference the row, which can deadlock"
 	subscriptionCost = ". The table's subscription stops unless the publisher's replica identity has every column of this one, which under FULL means those of the primary key"
 	fullIdentityCost = "a brief exclusive lock, and the whole old row, with its TOAST values, in the WAL of each update and delete. " +
-		"PostgreSQL then rejects the table's updates if a publication gets a column list for it, or, from version 18, if the table gets a virtual generated column, or a stored one that a publication omits"
+		"PostgreSQL then rejects the table's updates if a publication gets a column list for it, or, from version 18, if the table has a generated column that a publication omits"
 )
 
 // OtherPublication is a publication, other than the origin's, of the updates or deletes of a table.
@@ -79,15 +79,10 @@ func (f *Family) checkIdentity(problems *Problems, member *Member, setup *Setup,
 	// A column that the table lacks is a problem of its own family.
 	required := slices.DeleteFunc(mergeNames(setup.IdentityColumns, f.identityColumns), func(name string) bool { return f.Table.findColumn(name) == nil })
 	if containsAll(identity, f.identityColumns) {
-		if isPublished {
-			return
-		}
-		index := f.Table.findIdentityIndex(member, required)
-		needsFull := index == nil || member.HasFullIdentity && f.Table.describeIndexHarm(member, index, setup) != ""
-		hasGeneratedColumn := !containsAll(f.Table.listStoredNames(), identity)
-		problems.Require(!hasGeneratedColumn || needsFull && !f.Table.hasVirtualColumn(), "",
-			"the replica identity of %s has a generated column, so PostgreSQL 18 would reject its updates once it is published, expected an identity without one", name)
-		if hasGeneratedColumn || needsFull && member.HasFullIdentity {
+		if !isPublished && !containsAll(f.Table.listStoredNames(), identity) {
+			index := f.Table.findIdentityIndex(member, required)
+			problems.Require((index == nil || member.HasFullIdentity && member.addsConflicts(index)) && !f.Table.hasVirtualColumn(), "",
+				"the replica identity of %s has a generated column, so PostgreSQL 18 would reject its updates once it is published, expected an identity without one", name)
 			f.Table.requireGeneratedColumns(problems, setup)
 		}
 		return
@@ -128,20 +123,12 @@ func (t *Table) describeIndexHarm(member *Member, index *Index, setup *Setup) st
 		return "could fail concurrent writes"
 	case setup.IsSubscriber: // Under FULL, a subscription finds rows by the primary key, as under DEFAULT.
 		return "could stop the table's subscription"
-	case index.Name == "" && t.allowsFullIdentity(setup):
+	case index.Name == "" && !t.CanPublishGenerated && len(t.listStoredNames()) == len(t.Columns):
+		// From version 18, also after an upgrade to it, a generated column makes a table under FULL reject updates.
 		return "would be lost in a migration that drops one of its columns"
 	default:
 		return ""
 	}
-}
-
-// allowsFullIdentity reports whether each publication can have the table's generated columns, without which
-// PostgreSQL 18 rejects updates under REPLICA IDENTITY FULL. An earlier server's publications lack them after its upgrade.
-func (t *Table) allowsFullIdentity(setup *Setup) bool {
-	if !t.CanPublishGenerated {
-		return len(t.listStoredNames()) == len(t.Columns)
-	}
-	return !t.hasVirtualColumn() && !slices.ContainsFunc(setup.OtherPublications, func(other OtherPublication) bool { return !other.HasGeneratedColumns })
 }
 
 // addsConflicts reports whether the creation of a result of findIdentityIndex could fail concurrent writes that succeed now.
@@ -265,7 +252,7 @@ func (t *Table) addFullIdentity(problems *Problems, member *Member, setup *Setup
 		}
 	}
 	cost := fullIdentityCost
-	if t.CanPublishGenerated && !t.publishesGenerated() { // A later migration may add a stored generated column.
+	if hasGeneratedColumn && t.CanPublishGenerated && !t.publishesGenerated() {
 		t.requireGeneratedColumns(problems, setup)
 		cost += ". Therefore set publish_generated_columns first, as above"
 	}
