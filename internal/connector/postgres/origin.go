@@ -62,7 +62,7 @@ type connector struct {
 	settings *settingsStore
 	// mappings replaces config.Tables.
 	mappings atomic.Pointer[mappingSet]
-	// standbyPolicy replaces unpromotable_standbys in config.
+	// standbyPolicy replaces unpromotable_standbys and failover in config.
 	standbyPolicy atomic.Pointer[standbyPolicy]
 	// rowCounts has an estimate of the keys of each family, by its name.
 	rowCounts atomic.Pointer[map[string]uint64]
@@ -86,7 +86,7 @@ func Start(env *rpc.Loop, options host.Options, settings *config.Postgres) (*Ori
 	}
 	c.standbyPolicy.Store(policy)
 	c.registerStandbyMetrics(options.Registerer)
-	c.settings = &settingsStore{store: store, logger: options.Logger, hasReplicas: options.HasStandbys(), apply: c.applySettings}
+	c.settings = &settingsStore{store: store, logger: options.Logger, hasReplicas: options.HasStandbys(), getWallTime: options.GetWallTime, apply: c.applySettings}
 	if err := c.settings.loadLocal(settings); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}

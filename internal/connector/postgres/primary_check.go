@@ -66,9 +66,12 @@ func (s *stream) AwaitReplicated(anchor, end cdc.Sequence) error {
 	return nil
 }
 
+// isFenced reports whether "fenced" is in force. On the active replica only a reload changes the result, and only to true.
+func (c *connector) isFenced() bool { return c.standbyPolicy.Load().isFenced }
+
 // openSenderReader sets s.senders, unless the platform fences former primaries.
 func (s *session) openSenderReader() error {
-	if s.config.IsFenced() {
+	if s.isFenced() || s.senders != nil {
 		return nil
 	}
 	conn, err := s.openConnection(s.getApplicationName(), querySettings)
@@ -80,12 +83,15 @@ func (s *session) openSenderReader() error {
 
 // createStandbyMonitor sets s.standbys, and returns a function that runs it until the session must end.
 func (s *session) createStandbyMonitor() (run func() error, _ error) {
-	if s.config.IsFenced() {
+	if s.isFenced() {
 		// The set would be outdated if the setting changed again.
 		return func() error {
 			<-s.ctx.Done()
 			return nil
 		}, s.lineage.applyChange(func(l *lineage) { l.standbys = standbySet{} })
+	}
+	if err := s.openSenderReader(); err != nil { // The session may have been prepared under "fenced".
+		return nil, err
 	}
 	s.standbys = newStandbyMonitor(s.config, s.server, s.lineage, s.standbyPolicy.Load, s.core.RequestMarker)
 	s.standbys.slotCopies = &s.slotCopies

@@ -40,7 +40,7 @@ func (p Provisioner) CheckUnclaimed(ctx context.Context) error {
 
 // DescribeConfigConflict implements cdc.Provisioner.
 func (p Provisioner) DescribeConfigConflict(store *rowstore.Store) (string, error) {
-	s := &settingsStore{store: store, logger: slog.Default(), hasReplicas: true}
+	s := &settingsStore{store: store, logger: slog.Default(), hasReplicas: true, getWallTime: time.Now}
 	if err := errors.Join(s.loadPreviousLocal(), s.loadStored()); err != nil {
 		return "", err
 	}

@@ -31,6 +31,11 @@ func (o *Origin) Reload(ctx context.Context, settings *config.Postgres) error {
 	if err := c.settings.replaceLocal(settings, backend.IsActive); err != nil || !backend.IsActive() {
 		return err // An edit applies at its takeover, unless the active replica's settings change first.
 	}
+	if s, _ := backend.AwaitSession().(*session); s != nil && s.standbys != nil && c.isFenced() {
+		if err := o.replaceSession(ctx, s, fmt.Errorf("failover changed to %q", config.FailoverFenced)); err != nil {
+			return err
+		}
+	}
 	if _, err := backend.AwaitProgress(); err != nil {
 		return fmt.Errorf("the mappings apply once the origin follows PostgreSQL again: %w", err)
 	}
@@ -51,10 +56,15 @@ func (o *Origin) refreshSearchPath(ctx context.Context) error {
 	if err != nil || searchPath == s.searchPath {
 		return err
 	}
-	s.fail(fmt.Errorf("the schemas of search_path changed from %s to %s", s.searchPath, searchPath))
+	return o.replaceSession(ctx, s, fmt.Errorf("the schemas of search_path changed from %s to %s", s.searchPath, searchPath))
+}
+
+// replaceSession ends s, and waits for the next session.
+func (o *Origin) replaceSession(ctx context.Context, s *session, cause error) error {
+	s.fail(cause)
 	for current := s; current == s || current == nil; current, _ = o.GetBackend().AwaitSession().(*session) {
 		if err := clock.Sleep(ctx, pollInterval); err != nil {
-			return fmt.Errorf("reconnect with the schemas %s: %w", searchPath, err)
+			return fmt.Errorf("reconnect because %w: %w", cause, err)
 		}
 	}
 	return nil

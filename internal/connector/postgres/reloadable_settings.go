@@ -4,10 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"log/slog"
-	"math"
-	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -16,11 +15,12 @@ import (
 	"example.com/lodestar/internal/origin/rowstore"
 )
 
-// reloadableSettings are those that a reload replaces.
+// reloadableSettings are those that outlast a takeover.
 type reloadableSettings struct {
-	// Revision is random for each change of the settings in force. In those of a config file, it
-	// is the revision that was in force when an edit was first read, and 0 if no edit is known.
+	// Revision orders the edits of all replicas. It is the Unix time in microseconds at which a replica
+	// first read the edit, raised above every revision that the replica had. It is 0 if no edit is known.
 	Revision             int64                  `toml:"revision,omitempty"`
+	IsFenced             bool                   `toml:"is_fenced,omitempty"`
 	UnpromotableStandbys []string               `toml:"unpromotable_standbys,omitempty"`
 	Tables               []config.PostgresTable `toml:"tables"`
 }
@@ -39,11 +39,12 @@ func (s reloadableSettings) hasSameValues(other reloadableSettings) bool {
 }
 
 // settingsStore selects between the settings that the active replica has put in force and those of this replica's config file.
-// The file's apply only if it was edited after the last change in force, so a takeover undoes no change. It is safe for concurrent use.
+// The later revision wins, so a takeover undoes no change. It is safe for concurrent use.
 type settingsStore struct {
 	store       *rowstore.Store
 	logger      *slog.Logger
 	hasReplicas bool
+	getWallTime func() time.Time
 	// apply passes the selected settings to the connector.
 	apply func(reloadableSettings)
 
@@ -77,10 +78,10 @@ func (s *settingsStore) loadPreviousLocal() error {
 
 // buildLocal returns the successor of s.local for a config file with settings.
 func (s *settingsStore) buildLocal(settings *config.Postgres, appliesNow bool) reloadableSettings {
-	next := reloadableSettings{s.local.Revision, slices.Clone(settings.UnpromotableStandbys), slices.Clone(settings.Tables)}
+	next := reloadableSettings{s.local.Revision, settings.IsFenced(), slices.Clone(settings.UnpromotableStandbys), slices.Clone(settings.Tables)}
 	// The file of a replica with an empty directory may be of any age.
 	if appliesNow || len(s.local.Tables) > 0 && !next.hasSameValues(s.local) {
-		next.Revision = s.stored.Revision
+		next.Revision = max(s.getWallTime().UnixMicro(), s.local.Revision+1, s.stored.Revision+1)
 	}
 	return next
 }
@@ -112,9 +113,9 @@ func (s *settingsStore) replaceLocal(settings *config.Postgres, isActive func() 
 func (s *settingsStore) refresh() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	previous := s.stored.Revision
+	previous := s.encoded
 	err := s.loadStored()
-	if err == nil && s.stored.Revision != previous {
+	if err == nil && !bytes.Equal(s.encoded, previous) {
 		s.applySelected()
 	}
 	return err
@@ -124,18 +125,17 @@ func (s *settingsStore) refresh() error {
 func (s *settingsStore) saveSelected(history *cdc.History) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch s.history = history; {
-	case s.encoded != nil && s.local.hasSameValues(s.stored): // A new revision would supersede another replica's edit.
-	case s.isLocalSelected():
+	if s.history = history; s.isLocalSelected() {
 		return s.saveLocalAsStored()
-	default:
-		s.logger.Warn("keeping the mappings and unpromotable_standbys that were in force, although this replica last read others from its config file: correct the file, and run lodestar reload")
+	}
+	if !s.local.hasSameValues(s.stored) {
+		s.logger.Warn("keeping the mappings, unpromotable_standbys and failover that were in force, although this replica last read others from its config file: correct the file, and run lodestar reload")
 	}
 	return nil
 }
 
 func (s *settingsStore) isLocalSelected() bool {
-	return !s.hasReplicas || s.encoded == nil || s.local.Revision == s.stored.Revision
+	return !s.hasReplicas || s.encoded == nil || s.local.Revision > s.stored.Revision
 }
 
 func (s *settingsStore) applySelected() {
@@ -160,14 +160,14 @@ func (s *settingsStore) loadStored() error {
 	return nil
 }
 
-// saveLocalAsStored draws a new revision, which supersedes the edits that other replicas have read so far.
+// saveLocalAsStored keeps the edit's revision, so an edit that another replica has read since still applies at that one's takeover.
 func (s *settingsStore) saveLocalAsStored() error {
-	if !s.hasReplicas && s.encoded == nil {
+	next := s.local
+	next.Revision = max(next.Revision, s.stored.Revision) // A single origin's file applies whatever its revision.
+	encoded := next.encode()
+	if !s.hasReplicas && s.encoded == nil || bytes.Equal(encoded, s.encoded) {
 		return nil
 	}
-	next := s.local
-	next.Revision = 1 + rand.Int64N(math.MaxInt64)
-	encoded := next.encode()
 	if err := s.store.SaveBackendConfig(encoded); err != nil {
 		return fmt.Errorf("%w: %w", cdc.ErrStore, err)
 	}
@@ -179,7 +179,8 @@ func (s *settingsStore) saveLocalAsStored() error {
 // applySettings is the apply of c.settings.
 func (c *connector) applySettings(settings reloadableSettings) {
 	policy := *c.standbyPolicy.Load()
-	policy.unpromotable = settings.UnpromotableStandbys
+	// A replica whose own file asks for the standbys waits for them, whatever is in force.
+	policy.unpromotable, policy.isFenced = settings.UnpromotableStandbys, settings.IsFenced && c.config.IsFenced()
 	c.standbyPolicy.Store(&policy)
 	c.mappings.Store(newMappingSet(settings.Tables))
 }

@@ -39,7 +39,7 @@ func (s *session) createSlot(slot string) error {
 // recordRoles stands in for the standbyMonitor. It follows the session's server, which the lineage has accepted, and records
 // which hosts are standbys beside it. A failover to one of those during the creation then needs no withdrawal.
 func (s *session) recordRoles() error {
-	if s.config.IsFenced() {
+	if s.isFenced() {
 		return nil
 	}
 	if err := s.recordFollowed(); err != nil {

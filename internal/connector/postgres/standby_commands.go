@@ -36,7 +36,7 @@ func (o *Origin) RestoreStandby(target string) ([]status.Standby, error) {
 
 func (o *Origin) changeStandbys(change func(*standbySet) error) (standbys []status.Standby, _ error) {
 	c := o.connector
-	if c.config.IsFenced() {
+	if c.isFenced() {
 		return nil, fmt.Errorf("failover is %q, so the origin waits for no standby", config.FailoverFenced)
 	}
 	err := cdc.ErrDisconnected

@@ -42,6 +42,7 @@ type standbyPolicy struct {
 	// hosts are those of url, by their addresses in that order.
 	hosts        []endpoint
 	unpromotable []string
+	isFenced     bool
 }
 
 func newStandbyPolicy(c *config.Postgres) (*standbyPolicy, error) {
@@ -49,7 +50,7 @@ func newStandbyPolicy(c *config.Postgres) (*standbyPolicy, error) {
 	if err != nil {
 		return nil, err
 	}
-	policy := &standbyPolicy{unpromotable: c.UnpromotableStandbys}
+	policy := &standbyPolicy{unpromotable: c.UnpromotableStandbys, isFenced: c.IsFenced()}
 	for _, entry := range listHostEntries(options) {
 		addOnce(&policy.hosts, endpoint{host: entry.Host, port: entry.Port})
 	}

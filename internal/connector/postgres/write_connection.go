@@ -107,7 +107,7 @@ func (w *writer) replaceConnections() error {
 
 // replaceWhenNeeded lets a fenced fleet stay idle without a login. Its next write then waits for the replacement.
 func (w *writer) replaceWhenNeeded() error {
-	if w.session.config.IsFenced() && !w.wasUsed.Swap(false) {
+	if w.session.isFenced() && !w.wasUsed.Swap(false) {
 		select {
 		case done := <-w.renewals:
 			defer close(done)

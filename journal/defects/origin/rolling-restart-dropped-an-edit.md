@@ -6,5 +6,17 @@
 - **Fix:** a takeover draws no revision for the values that are in force. A reload still does, since it must supersede pending edits.
 - **Test:** `TestTakeoverWithTheMappingsInForceKeepsAnotherReplicasEdit`, with a mutant.
 - **Cost:** none.
-- **Still open:** two different pending edits have no order, so the first takeover wins (`TestRollingRestartAppliesTheLaterOfTwoEdits`). Keeping the revision at a takeover would instead let the earlier edit replace the later one.
-  A standby also dates an edit by its own store, which may lag. Both are known issues, as is `failover`, which is not replicated.
+
+## Edits had no order
+
+- **Found by:** the same tester.
+- **Symptom:** of two pending edits, that of the first takeover won. A standby that restarted with an edit before it had received the previous change dropped it. And a successor with `"fenced"` in its former file waited for no standby.
+- **Cause:** a revision was random, so it could only say whether an edit followed the change in force. `failover` was not replicated.
+- **Fix:** a revision is the wall-clock time at which a replica first read the edit, raised above every revision that it has, as for the [budget](../../decisions/budget-history.md). The later one wins, and a takeover keeps it. That replaces the special case above.
+  `failover` is replicated with the mappings, and `"fenced"` also needs the replica's own file, so each doubt ends in waiting for the standbys.
+  `url` is not replicated. It needs no fix, because the stored set keeps awaiting a host that a successor's file lacks.
+- **Rejected, not built:** the file's mtime, which a rollback by `mv` or `cp -p` sets to the past.
+- **Tests:** `TestRollingRestartAppliesTheLaterOfTwoEdits`, `TestRestartWithAnEditBeforeThePreviousChangeHasArrived`, `TestTakeoverKeepsTheFailoverSettingInForce` and the others in `settings_order_test.go`, with mutants.
+- **Cost:** a reload used to supersede every pending edit. It now does so only if the standby's clock is not ahead by more than the time between the two.
+- **Open:** a standby sends no edit to the active replica, so a reversal that only it has read waits for its takeover (`TestRevertOnAStandbyReachesTheActiveReplica`).
+  A replica that first reads an old edit after a later one is in force takes it for the latest, as it did before.
