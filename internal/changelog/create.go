@@ -52,3 +52,6 @@ func (r *Replica) HasSeenPlacedNode() bool { return r.hasSeenPlacedNode }
 
 // GetSubscribedIndex returns the highest index, of any log, after which a cache node has subscribed since the replica's start.
 func (r *Replica) GetSubscribedIndex() keyspace.Index { return r.subscribedIndex }
+
+// HasSeenFollowingNode reports whether a cache node that has followed some log has subscribed since the replica's start.
+func (r *Replica) HasSeenFollowingNode() bool { return r.hasSeenFollowingNode }

@@ -49,6 +49,8 @@ type Replica struct {
 	hasSeenPlacedNode bool
 	// subscribedIndex keeps lodestar create-log from continuing an outdated store.
 	subscribedIndex keyspace.Index
+	// hasSeenFollowingNode is set by a subscription that names a log, which a report of snapshots does not.
+	hasSeenFollowingNode bool
 }
 
 // client is the state of one connection from the origin or a cache node.
@@ -150,6 +152,7 @@ func (r *Replica) HandleMessage(conn rpc.Conn, message wire.Message) {
 		}
 	case *wire.Subscribe:
 		r.subscribedIndex = max(r.subscribedIndex, message.After.Index)
+		r.hasSeenFollowingNode = r.hasSeenFollowingNode || message.After.LogID != 0
 		r.delivery.handleSubscribe(r.getClient(conn), message)
 	case *wire.Publish:
 		err = r.handlePublish(r.getClient(conn), message)

@@ -71,12 +71,13 @@ func readStoreState(fleet *config.Fleet, directory string) (state State, _ error
 		epoch, _, epochErr := store.LoadEpoch()
 		wasStandby, err := store.WasStandby()
 		laterFile, fileErr := store.FindLaterFile()
-		state = State{LogID: store.GetLogID(), IsComplete: store.IsComplete(), Epoch: uint64(epoch), WasStandby: wasStandby, LastIndex: store.GetCommitted(), LaterFile: laterFile}
+		isCopy, copyErr := store.IsCopy()
+		state = State{LogID: store.GetLogID(), IsComplete: store.IsComplete(), Epoch: uint64(epoch), WasStandby: wasStandby, LastIndex: store.GetCommitted(), LaterFile: laterFile, IsCopy: isCopy}
 		var configErr error
 		if provisioner := connector.FindProvisioner(&fleet.Origin); provisioner != nil && len(fleet.Origin.Replicas) > 1 {
 			state.ConfigConflict, configErr = provisioner.DescribeConfigConflict(store)
 		}
-		return errors.Join(epochErr, err, fileErr, configErr)
+		return errors.Join(epochErr, err, fileErr, copyErr, configErr)
 	})
 	return state, err
 }

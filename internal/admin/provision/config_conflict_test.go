@@ -33,7 +33,7 @@ func TestCreateLogSelectsNoMappingsOfUnknownAge(t *testing.T) {
 	requireNoError(t, errors.Join(store.EnableWrites(), store.SaveLocalConfig(encodeSettings(1, "former")), store.SaveBackendConfig(encodeSettings(2, "reloaded")), store.Close()))
 	// The replica's own file may be older than the one that the command checks, so the stored settings outlast the log.
 	requireNoError(t, rowstore.Renumber(vfs.Default, directory, 0, 100))
-	expectError(t, check("former"), "has other mappings or unpromotable_standbys than its config file")
+	expectError(t, check("former"), "has other mappings, unpromotable_standbys or failover than its config file")
 	requireNoError(t, check("reloaded"))
 	requireNoError(t, check("edited"))
 }

@@ -25,11 +25,11 @@ type SeenIndex struct {
 	Source string
 }
 
-// checkLaterState returns an error if a file of a simulated origin's store, or one of seen, shows that the store is outdated.
+// checkLaterState returns an error if a file of a simulated origin's store, or one of seen, shows that the store is outdated, or if it is a copy.
 // With a database, it returns one if either the stored settings or the config file are outdated, since nothing shows which.
 func (r *Replacement) checkLaterState(fleet *config.Fleet, storeName string, store *State, seen []SeenIndex) error {
 	if store.ConfigConflict != "" {
-		return fmt.Errorf("%s has other mappings or unpromotable_standbys than its config file: if that has missed a reload, correct it and restart the replica; "+
+		return fmt.Errorf("%s has other mappings, unpromotable_standbys or failover than its config file: if that has missed a reload, correct it and restart the replica; "+
 			"if the store is outdated, empty every origin replica's directory and add --adopt-slot\n%s", storeName, store.ConfigConflict)
 	}
 	if r.RestoresBackup || connector.FindProvisioner(&fleet.Origin) != nil {
@@ -38,7 +38,7 @@ func (r *Replacement) checkLaterState(fleet *config.Fleet, storeName string, sto
 	if store.LaterFile != "" {
 		return fmt.Errorf("%s is an unfinished copy over an earlier one, because its file %s is of a later state than the others: finish the copy or, %s", storeName, store.LaterFile, restoreHint)
 	}
-	if r.AcceptsStandby && len(fleet.Origin.Replicas) > 1 {
+	if r.acceptsLostWrites(fleet) {
 		return nil
 	}
 	for _, other := range seen {
@@ -46,7 +46,16 @@ func (r *Replacement) checkLaterState(fleet *config.Fleet, storeName string, sto
 			return fmt.Errorf("%s is outdated, because it ends at index %d, and %s has seen index %d: use the origin's current directory or, %s", storeName, store.LastIndex, other.Source, other.Index, restoreHint)
 		}
 	}
+	if store.IsCopy {
+		return fmt.Errorf("%s may be outdated, because its files have been copied, or had their owner or mode changed, since a log last accepted it: "+
+			"use the origin's current directory or, to continue from this one and lose any later writes, add --restore-backup", storeName)
+	}
 	return nil
+}
+
+// acceptsLostWrites reports whether the operator has accepted that a simulated origin's store may lack acknowledged writes.
+func (r *Replacement) acceptsLostWrites(fleet *config.Fleet) bool {
+	return r.RestoresBackup || r.AcceptsStandby && len(fleet.Origin.Replicas) > 1
 }
 
 // CheckLaterState is checkLaterState for the stopped origin in directory. It adds to seen the snapshots of the cache nodes in the fleet's data root.

@@ -1,8 +1,11 @@
 package provision
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -42,4 +45,31 @@ func TestLogsOfTwoCopiesShareNoVersion(t *testing.T) {
 		}
 		previous = start.Index
 	}
+}
+
+func TestCopyOfADirectoryNeedsARestore(t *testing.T) {
+	process, backup := newTestProcess(t), t.TempDir()
+	requireNoError(t, createOrigin(process.Fleet, process.DataDirectory))
+	_, err := bindOrigin(process.Fleet, testPlan.LogID, process.DataDirectory)
+	requireNoError(t, err)
+	// A file's ctime has the resolution of the kernel's tick, so the copy is repeated until that has advanced.
+	check := func(directory string) error { return new(Replacement).CheckLaterState(process.Fleet, directory, nil) }
+	for deadline := time.Now().Add(time.Minute); err == nil && time.Now().Before(deadline); err = check(backup) {
+		requireNoError(t, errors.Join(os.RemoveAll(backup), os.CopyFS(backup, os.DirFS(process.DataDirectory))))
+	}
+	expectError(t, err, "its files have been copied")
+	_, err = LoadBudget(process.Fleet, backup)
+	requireNoError(t, err)
+	expectError(t, check(backup), "its files have been copied")
+	requireNoError(t, (&Replacement{RestoresBackup: true}).CheckLaterState(process.Fleet, backup, nil))
+
+	renamed := filepath.Join(t.TempDir(), "renamed")
+	requireNoError(t, os.Rename(process.DataDirectory, renamed))
+	requireNoError(t, check(renamed))
+
+	// The copy is the original once it has been written, and a directory of release 5d96ac2b has no marker.
+	requireNoError(t, saveBudget(process.Fleet, backup, 100))
+	requireNoError(t, check(backup))
+	requireNoError(t, errors.Join(os.Remove(filepath.Join(backup, "copy-marker-v1")), os.Remove(filepath.Join(backup, "copy-marker-time-v1"))))
+	requireNoError(t, check(backup))
 }

@@ -54,7 +54,10 @@ func (l *LogParticipant) ServeReplica(process *daemon.Process, replica *changelo
 		plan, planErr := loadPlan(directory)
 		hasFiles, filesErr := storage.HasLogFiles(vfs.Default, directory)
 		state, err := getStateInTurn(process, func() State {
-			return State{LogID: replica.GetLogID(), HasSeenLog: replica.HasSeenPlacedNode(), IsReady: replica.CheckReady() == nil, SubscribedIndex: replica.GetSubscribedIndex()}
+			return State{
+				LogID: replica.GetLogID(), HasSeenLog: replica.HasSeenPlacedNode(), IsReady: replica.CheckReady() == nil,
+				SubscribedIndex: replica.GetSubscribedIndex(), HasSeenFollowingNode: replica.HasSeenFollowingNode(),
+			}
 		})
 		state.HasLog, state.IsAwaitingNodes = hasFiles || state.LogID != 0, time.Since(startedAt) < nodeRedialDuration
 		if !state.HasLog {

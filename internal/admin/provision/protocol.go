@@ -72,6 +72,8 @@ type State struct {
 	IsAwaitingNodes bool `json:"is_awaiting_nodes"`
 	// SubscribedIndex is set by a log replica to the highest that a cache node had applied when it connected.
 	SubscribedIndex keyspace.Index `json:"subscribed_index,string"`
+	// HasSeenFollowingNode is set by a log replica once a cache node has connected that has run since it followed a log.
+	HasSeenFollowingNode bool `json:"has_seen_following_node"`
 
 	// IsHeld is set by an origin replica that does not serve. Only such a replica sets the remaining fields.
 	IsHeld bool `json:"is_held"`
@@ -83,6 +85,8 @@ type State struct {
 	LastIndex keyspace.Index `json:"last_index,string"`
 	// LaterFile is the result of rowstore.Store.FindLaterFile.
 	LaterFile string `json:"later_file,omitempty"`
+	// IsCopy is the result of rowstore.Store.IsCopy.
+	IsCopy bool `json:"is_copy"`
 	// ConfigConflict is the result of cdc.Provisioner.DescribeConfigConflict, with origin replicas.
 	ConfigConflict string `json:"config_conflict,omitempty"`
 }
@@ -135,7 +139,7 @@ type Replacement struct {
 	IsAdopting bool `json:"is_adopting"`
 	// AcceptsStandby accepts a simulated origin's replica that may lack acknowledged writes.
 	AcceptsStandby bool `json:"-"`
-	// RestoresBackup accepts a simulated origin's store that is known to be outdated.
+	// RestoresBackup accepts a simulated origin's store that is, or may be, outdated.
 	RestoresBackup bool `json:"-"`
 }
 

@@ -54,14 +54,20 @@ func (c *Coordinator) ReplaceLog(ctx context.Context, fleet *config.Fleet, repla
 // checkSource compares source with what the running cache nodes have applied, once they have had time to connect to the empty log replicas.
 func checkSource(shard *shardProbe, source *member, replacement *Replacement) error {
 	var seen []SeenIndex
-	for _, m := range shard.listMembers(pki.RoleLog) {
-		if m.state.IsAwaitingNodes && connector.FindProvisioner(&shard.fleet.Origin) == nil {
+	logs, isSimulated := shard.listMembers(pki.RoleLog), connector.FindProvisioner(&shard.fleet.Origin) == nil
+	for _, m := range logs {
+		if m.state.IsAwaitingNodes && isSimulated {
 			return fmt.Errorf("%s has just started, and cache nodes may still connect to it", m.process.Name)
 		}
 		seen = append(seen, SeenIndex{m.state.SubscribedIndex, "a cache node"})
 	}
 	if err := replacement.checkLaterState(shard.fleet, "the store of "+source.process.Name, &source.state, seen); err != nil {
 		return refusalError{err}
+	}
+	// A restarted node's snapshots may be as old as a snapshot of the origin's volume, which State.IsCopy does not reveal.
+	if isSimulated && !replacement.acceptsLostWrites(shard.fleet) && findMember(logs, func(state *State) bool { return state.HasSeenFollowingNode }) == nil {
+		return fmt.Errorf("no cache node that has run since the log was lost has connected, so nothing shows that the store of %s is current: "+
+			"if every node has stopped since, add --restore-backup, which loses any writes that the store lacks", source.process.Name)
 	}
 	return nil
 }

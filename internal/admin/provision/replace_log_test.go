@@ -98,12 +98,14 @@ func TestOutdatedSourceNeedsARestore(t *testing.T) {
 		replacement   Replacement
 		expectedError string
 	}{
-		"a current store":            {State{LastIndex: 5}, State{SubscribedIndex: 5}, Replacement{}, ""},
+		"a current store":            {State{LastIndex: 5}, State{SubscribedIndex: 5, HasSeenFollowingNode: true}, Replacement{}, ""},
+		"only a restarted node":      {State{LastIndex: 5}, State{SubscribedIndex: 5}, Replacement{}, "nothing shows that the store of origin is current"},
+		"a copy":                     {State{LastIndex: 5, IsCopy: true}, State{SubscribedIndex: 5, HasSeenFollowingNode: true}, Replacement{}, "its files have been copied"},
 		"a node is ahead":            {State{LastIndex: 5}, State{SubscribedIndex: 6}, Replacement{}, "a cache node has seen index 6"},
 		"no standby to accept":       {State{LastIndex: 5}, State{SubscribedIndex: 6}, Replacement{AcceptsStandby: true}, "--restore-backup"},
 		"nodes have not reconnected": {State{LastIndex: 5}, State{IsAwaitingNodes: true}, Replacement{}, "has just started"},
 		"an unfinished copy":         {State{LaterFile: "000009.sst"}, State{}, Replacement{}, "000009.sst"},
-		"a restore":                  {State{LaterFile: "000009.sst"}, State{SubscribedIndex: 6}, Replacement{RestoresBackup: true}, ""},
+		"a restore":                  {State{LaterFile: "000009.sst", IsCopy: true}, State{SubscribedIndex: 6}, Replacement{RestoresBackup: true}, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			source := &member{process: config.Process{Name: "origin", Role: pki.RoleOrigin}, state: test.source}

@@ -79,6 +79,9 @@ func (d *database) enableWrites() (err error) {
 	if d.checksums, err = createChecksumFile(d.fs, d.directory, d.entries); err != nil {
 		return err
 	}
+	if err := d.markAsOriginal(); err != nil {
+		return err
+	}
 	numbers, err := d.createFileNumberRecorder()
 	if err != nil {
 		return err

@@ -6,4 +6,4 @@
 - **Fix:** a node that has no head 500 ms after its start reads its snapshots' highest index, and sends it to every log replica in a subscription to no partition. No message changes.
 - **Test:** the third restore of `TestCreateLogRestoresABackupOnlyOnRequestAndReusesNoVersion`.
 - **Cost:** such a start reads the snapshots' metadata and change files twice.
-- **Not covered:** the command does not wait for a node that is down or still reads those files, since nothing lists the nodes without a log.
+- **Not covered:** a node that is down or still reads those files. [A later fix](create-log-trusted-silent-nodes.md) needs no report from it.
