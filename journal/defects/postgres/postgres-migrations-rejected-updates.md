@@ -38,7 +38,7 @@ Each identity was tried in SQL on a published table with a `serial` primary key 
 | `FULL`, with `publish_generated_columns = stored` | | | Updates fail | | 0 |
 | An own index on only the key | | | | Rejected | 197 |
 
-- **`FULL` was built (@HASH@), and removed.** It passed `TestReplacementOfThePrimaryKeysColumnRejectsNoUpdate`, and failed `TestSetUpNeverMakesATableRejectUpdates`, which adds a virtual column, the default kind on version 18.
+- **`FULL` was built (6421ba4a), and removed.** It passed `TestReplacementOfThePrimaryKeysColumnRejectsNoUpdate`, and failed `TestSetUpNeverMakesATableRejectUpdates`, which adds a virtual column, the default kind on version 18.
   It also logs each old row, and its change of the publication discards a running fleet's entries.
 - **The index on only the key was not built.** It fails statements without any migration, and does not help a second key beside a family on the primary key, whose identity needs that column.
 - **Untried.** An event trigger could repair the identity within the migration, but only a superuser can create or restore one.
