@@ -69,7 +69,6 @@ func startFleet(t *testing.T, regionCount int) *testFleet {
 
 func startFleetWithWorkers(t *testing.T, regionCount, workerCount int) *testFleet {
 	t.Helper()
-	f := &testFleet{T: t, world: rpctest.NewWorld(1), nodes: map[string]*testNode{}, transferRate: 64 << 20, workerCount: workerCount}
 	layout := &placement.Map{Epoch: 1, PartitionCount: testPartitionCount}
 	for index := range regionCount {
 		region := fmt.Sprintf("r%d", index)
@@ -80,6 +79,12 @@ func startFleetWithWorkers(t *testing.T, regionCount, workerCount int) *testFlee
 			layout.Nodes = append(layout.Nodes, placement.Node{Member: wire.Member{Name: name, Region: region, RPCAddr: name}, IsAlive: true})
 		}
 	}
+	return startFleetWithLayout(t, layout, workerCount, 0)
+}
+
+func startFleetWithLayout(t *testing.T, layout *placement.Map, workerCount int, memoryLimit int64) *testFleet {
+	t.Helper()
+	f := &testFleet{T: t, world: rpctest.NewWorld(1), nodes: map[string]*testNode{}, transferRate: 64 << 20, workerCount: workerCount, memoryLimit: memoryLimit}
 	process := f.world.Start(backendAddress)
 	f.backend = &mockBackend{env: process, logID: 1, rows: map[string]keyspace.Record{}, placement: layout}
 	process.Listen(f.backend)
@@ -109,7 +114,7 @@ func (f *testFleet) startNode(name string, disk vfs.FS) *testNode {
 	}
 	node.process.Do(func() {
 		options := Options{
-			Member: member, PartitionCount: testPartitionCount,
+			Member: member, PartitionCount: f.backend.placement.PartitionCount,
 			Origins: []rpc.Address{backendAddress}, Logs: append(slices.Clone(f.otherLogs), backendAddress), Admissions: []rpc.Address{cmp.Or(f.admission, backendAddress)},
 			Memory: plan, WorkerCount: f.workerCount, MinParallelRecords: 2, MaxStaleByFamily: map[string]time.Duration{"catalog": time.Minute}, RequestTimeout: time.Second, TransferRate: f.transferRate,
 			FS: disk, DataDirectory: testDataDirectory, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
@@ -215,7 +220,7 @@ func (n *testNode) setPrice() *call {
 }
 
 func (n *testNode) isWarm() bool {
-	return n.IsReady() && n.warmer.recipient.CountTransfers() == 0 && n.partitions.countPartitions(coverage.StateVisible) == int(testPartitionCount)
+	return n.IsReady() && n.warmer.recipient.CountTransfers() == 0 && n.partitions.countPartitions(coverage.StateVisible) == len(n.partitions.byID)
 }
 
 func (c *call) wait() *call {

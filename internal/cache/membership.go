@@ -3,6 +3,7 @@ package cache
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -109,16 +110,19 @@ func (m *membership) isAssigned(index int) bool {
 	return m.self != placement.NoNode && (m.region.Owners[index] == m.self || m.region.Successors[index] == m.self)
 }
 
-// connectOtherOwners dials the live nodes that hold this node's partitions, which
-// are its donors and answer its misses.
-func (m *membership) connectOtherOwners(current *placement.Map) {
-	for index := range int(m.options.PartitionCount) {
-		if !m.isAssigned(index) {
-			continue
-		}
-		for _, region := range current.Regions {
-			if owner := m.getOwner(&region, keyspace.Partition(index)); owner != nil && current.Nodes[region.Owners[index]].IsAlive {
-				owner.Link.DialNow()
+// listOtherOwners yields the other nodes that own partition. The one in this region is the first.
+// The other regions take turns at following it, so that they donate equally.
+func (m *membership) listOtherOwners(partition keyspace.Partition) iter.Seq2[*placement.Region, *fill.Peer] {
+	return func(yield func(*placement.Region, *fill.Peer) bool) {
+		regions := m.GetPlacement().Regions
+		ownIndex := slices.IndexFunc(regions, func(region placement.Region) bool { return region.Name == m.region.Name })
+		for offset := range regions {
+			if offset > 0 {
+				offset = 1 + (int(partition)+offset-1)%(len(regions)-1)
+			}
+			region := &regions[(ownIndex+offset)%len(regions)]
+			if owner := m.getOwner(region, partition); owner != nil && !yield(region, owner) {
+				return
 			}
 		}
 	}

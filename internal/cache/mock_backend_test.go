@@ -170,7 +170,7 @@ func (b *mockBackend) flush() {
 		case s.After.Index < through:
 			var records []byte
 			for _, record := range b.records[s.After.Index:through] {
-				if slices.Contains(s.Partitions, testPartitionCount.GetPartition(record.Slot)) {
+				if slices.Contains(s.Partitions, b.placement.PartitionCount.GetPartition(record.Slot)) {
 					records = wire.AppendRecord(records, &record)
 				}
 			}

@@ -34,9 +34,9 @@ func (w *warmer) publishWarmingPartitions() {
 		return
 	}
 	var partitions []keyspace.Partition
-	for index := range w.partitions.byID {
-		if p := &w.partitions.byID[index]; w.partitions.isWarming(p) || isReceiving && previous.Contains(p.ID) {
-			partitions = append(partitions, p.ID)
+	for index := range len(w.partitions.byID) {
+		if id := keyspace.Partition(index); w.recipient.GetTransfer(id) != nil || isReceiving && previous.Contains(id) {
+			partitions = append(partitions, id)
 		}
 	}
 	if len(partitions) == 0 {

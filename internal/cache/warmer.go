@@ -95,15 +95,27 @@ func (w *warmer) describePartition(partition keyspace.Partition, requiredScan wi
 	}
 }
 
-// ListOwners starts each partition at another region, so that all regions donate.
 func (w *warmer) ListOwners(partition keyspace.Partition) iter.Seq[transfer.Owner] {
 	return func(yield func(transfer.Owner) bool) {
-		regions := w.membership.GetPlacement().Regions
-		for offset := range regions {
-			region := &regions[(int(partition)+offset)%len(regions)]
-			owner := w.membership.getOwner(region, partition)
-			if owner != nil && !yield(transfer.Owner{Link: owner.Link, IsLocal: region == w.membership.region}) {
+		for region, owner := range w.membership.listOtherOwners(partition) {
+			if !yield(transfer.Owner{Link: owner.Link, IsLocal: region == w.membership.region}) {
 				return
+			}
+		}
+	}
+}
+
+// dialFirstDonors dials one live owner of each assigned partition that is not warm, to be its first donor and answer its misses.
+// The other owners wait for the queue of dials, a fill or a transfer, because a region's nodes may all be starting.
+func (w *warmer) dialFirstDonors() {
+	m := w.membership
+	for index := range w.partitions.byID {
+		if p := &w.partitions.byID[index]; m.isAssigned(index) && !p.IsWarm {
+			for region, owner := range m.listOtherOwners(p.ID) {
+				if m.GetPlacement().Nodes[region.Owners[index]].IsAlive {
+					owner.Link.DialNow()
+					break
+				}
 			}
 		}
 	}

@@ -171,7 +171,13 @@ func (d *Donor) planChunk(chunk *chunkBuffer, request queuedRequest) workerpool.
 	return workerpool.Task{
 		Partition: request.Partition,
 		Run:       func() { d.fillChunk(chunk, &request, maxBytes) },
-		Done:      func() { d.sendChunk(chunk, request.conn, chargedBytes) },
+		Done: func() {
+			if request.Tier != wire.TierAll && !chunk.IsLast {
+				// Such a scan reads the index of many times the entries that it returns, and costs about as much as a full chunk.
+				d.Pacing.Send.ChargeBytes(d.env.Now(), max(min(MaxChunkBytes, pacedBytes)-len(chunk.Entries), 0))
+			}
+			d.sendChunk(chunk, request.conn, chargedBytes)
+		},
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/network/rpc"
 )
 
@@ -17,6 +18,10 @@ const (
 	donorDelayHalfLife = time.Second
 	// costPerRequest is what each request in flight to a donor adds to its cost.
 	costPerRequest = 20 * time.Millisecond
+	// A recipient starts with initialDonorCount donors of other regions, and adds one per donorInterval. When a
+	// region restarts, each donor would otherwise get the handshakes and hot scans of dozens of recipients at once.
+	initialDonorCount = 4
+	donorInterval     = 50 * time.Millisecond
 )
 
 // Owner is a node that may donate a partition.
@@ -57,37 +62,58 @@ func (d *donorState) getCost(now clock.Instant, t *Transfer, isLocal bool) time.
 	}
 }
 
-type donorTable map[*rpc.Link]*donorState
+// donorTable holds the owners that the transfers may dial and ask.
+type donorTable struct {
+	states    map[*rpc.Link]*donorState
+	additions flow.TokenBucket
+}
 
-func (donors donorTable) getState(link *rpc.Link) *donorState {
-	if donors[link] == nil {
-		donors[link] = &donorState{link: link, links: []*donorLink{{Link: link}}, baseRoundTrip: math.MaxInt64}
+func newDonorTable() donorTable {
+	return donorTable{states: map[*rpc.Link]*donorState{}, additions: flow.NewTokenBucket(donorInterval, initialDonorCount)}
+}
+
+func (donors *donorTable) getState(link *rpc.Link) *donorState {
+	if donors.states[link] == nil {
+		donors.states[link] = &donorState{link: link, links: []*donorLink{{Link: link}}, baseRoundTrip: math.MaxInt64}
 	}
-	return donors[link]
+	return donors.states[link]
+}
+
+// admitOwner returns the state of owner, or nil if t must wait for donorInterval to use it. Every partition gets one donor
+// before any gets a second. After a cold report t asks all owners, because only their reports together can end it.
+func (donors *donorTable) admitOwner(now clock.Instant, t *Transfer, owner Owner, hasDonor bool) *donorState {
+	if donors.states[owner.Link] != nil || owner.IsLocal || len(t.coldDonors) > 0 || (!hasDonor || t.phase > phaseHottestPass) && donors.additions.TakeToken(now) {
+		return donors.getState(owner.Link)
+	}
+	return nil
 }
 
 // chooseDonor returns the best responsive donor of t that may be warm, if any, and whether any owner may be warm.
-func (donors donorTable) chooseDonor(now clock.Instant, t *Transfer, owners iter.Seq[Owner]) (best *donorState, mayHaveDonor bool) {
+func (donors *donorTable) chooseDonor(now clock.Instant, t *Transfer, owners iter.Seq[Owner]) (best *donorState, mayHaveDonor bool) {
 	if now.Sub(t.coldReportedAt) > coldRetryInterval {
 		t.coldDonors = nil
 	}
 	var bestCost time.Duration
-	isLocalOwnerCold := false
+	isLocalOwnerCold, hasStartingLink := false, false
 	for owner := range owners {
 		if slices.Contains(t.coldDonors, owner.Link) {
 			isLocalOwnerCold = isLocalOwnerCold || owner.IsLocal && !t.needsColdCopy(owner.Link)
 			continue
 		}
 		mayHaveDonor = true
-		owner.Link.DialNow()
-		if owner.Link.GetState() != rpc.LinkUp {
+		donor := donors.admitOwner(now, t, owner, best != nil)
+		if donor == nil {
 			continue
 		}
-		donor := donors.getState(owner.Link)
+		owner.Link.DialNow()
+		if state := owner.Link.GetState(); state != rpc.LinkUp {
+			hasStartingLink = hasStartingLink || state == rpc.LinkStarting
+			continue
+		}
 		if cost := donor.getCost(now, t, owner.IsLocal); best == nil || cost < bestCost {
 			best, bestCost = donor, cost
 		}
 	}
-	t.hasNoWarmDonor = t.hasNoWarmDonor || best == nil && isLocalOwnerCold
+	t.hasNoWarmDonor = t.hasNoWarmDonor || best == nil && isLocalOwnerCold && !hasStartingLink
 	return best, mayHaveDonor
 }

@@ -160,6 +160,16 @@ func (p *Pacing) weighReceiveDelay(queueDelay time.Duration) time.Duration {
 	return time.Duration(float64(queueDelay) * float64(TargetQueueDelay) / float64(acceptedDelay))
 }
 
+// getChunkDuration returns the time of the receive rate that bounds a chunk. Chunks of many donors arrive at
+// random, so at a given use of the capacity, the queue is proportional to their size. Smaller chunks cost more
+// per byte, though, which slows a slow node further. They are therefore small only while lookups wait behind them.
+func (p *Pacing) getChunkDuration() time.Duration {
+	if _, hasLookups := p.GetLookupDelay(); hasLookups {
+		return TargetQueueDelay / 2
+	}
+	return maxSlowNodeDelay
+}
+
 // getProcessDelay returns how late a timer is that was due at dueAt, or at least how late the
 // clients' requests are. A timer passes their queue, which is in the sockets.
 func (p *Pacing) getProcessDelay(dueAt clock.Instant) time.Duration {

@@ -25,13 +25,8 @@ import (
 	"example.com/lodestar/internal/network/rpc"
 )
 
-const (
-	// busyRetryDelay follows a chunk that was refused or unusable.
-	busyRetryDelay = 50 * time.Millisecond
-	// chunkArrivalDuration bounds a chunk by the receive rate. Chunks of many donors arrive at random,
-	// so at a given use of the capacity, the queue is proportional to their size.
-	chunkArrivalDuration = TargetQueueDelay / 2
-)
+// busyRetryDelay follows a chunk that was refused or unusable.
+const busyRetryDelay = 50 * time.Millisecond
 
 // Outcome is how a transfer has ended.
 type Outcome uint8
@@ -146,7 +141,7 @@ func (r *Recipient) StartTransfer(partition keyspace.Partition) {
 		panic(fmt.Sprintf("partition %d already has a transfer", partition))
 	}
 	if len(r.transfers) == 0 {
-		r.window, r.donors = newWindow(r.env.Now()), donorTable{}
+		r.window, r.donors = newWindow(r.env.Now()), newDonorTable()
 	}
 	r.byPartition[partition] = newTransfer(partition, r.Filters.GetFilter(partition) == nil)
 	r.transfers = append(r.transfers, r.byPartition[partition])
@@ -274,9 +269,9 @@ func (r *Recipient) requestChunk(t *Transfer) (hasRoom bool) {
 	return true
 }
 
-// getMaxChunkBytes applies chunkArrivalDuration, unless one such chunk per transfer and round trip would limit the rate.
+// getMaxChunkBytes applies Pacing.getChunkDuration, unless one such chunk per transfer and round trip would limit the rate.
 func (r *Recipient) getMaxChunkBytes(donor *donorState) int {
-	duration := max(chunkArrivalDuration, 2*donor.link.GetRoundTrip()/time.Duration(len(r.transfers)))
+	duration := max(r.Pacing.getChunkDuration(), 2*donor.link.GetRoundTrip()/time.Duration(len(r.transfers)))
 	return max(int(r.Pacing.Receive.GetRate()*duration.Seconds()), minChunkBytes)
 }
 
