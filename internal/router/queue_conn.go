@@ -19,6 +19,7 @@ type queueConn struct {
 	raw              syscall.RawConn
 	unsentBytes      atomic.Int64
 	isWriterStarting atomic.Bool
+	ackDelay         rawsocket.AckDelay
 
 	mutex sync.Mutex
 	// remainder is the argument and result of attemptWrite, which as a field is not allocated per call.
@@ -35,8 +36,14 @@ func newQueueConn(conn net.Conn) *queueConn {
 	c.attemptWrite = func(descriptor uintptr) {
 		size, _ := rawsocket.Write(int(descriptor), c.remainder) // The goroutine meets the same error.
 		c.remainder = c.remainder[size:]
+		c.ackDelay.RecordWrite(int(descriptor))
 	}
 	return c
+}
+
+func (c *queueConn) Read(destination []byte) (int, error) {
+	defer c.ackDelay.RecordRead()
+	return c.Conn.Read(destination)
 }
 
 func (c *queueConn) Write(data []byte) (int, error) {

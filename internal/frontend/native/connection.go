@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
+	"example.com/lodestar/internal/flow"
 	"time"
 
 	"example.com/lodestar/internal/clock"
@@ -38,6 +40,7 @@ const (
 type connection struct {
 	server       *Server
 	stream       multiplex.Stream
+	submitter    frontend.Submitter
 	grant        *auth.Grant
 	shutdown     context.Context
 	stopWatching func() bool
@@ -185,7 +188,9 @@ func (c *connection) flush(now time.Time) error {
 	}
 	if status := c.getStatus(now); status != c.sentStatus {
 		c.sentStatus = status
-		if err := c.stream.Write(AppendFrame(nil, TypeStatus, &c.sentStatus)); err != nil {
+		if expA && buffer != nil {
+			*buffer = slices.Insert(*buffer, 0, AppendFrame(nil, TypeStatus, &c.sentStatus)...)
+		} else if err := c.stream.Write(AppendFrame(nil, TypeStatus, &c.sentStatus)); err != nil {
 			return err
 		}
 	}
@@ -234,3 +239,5 @@ func (c *connection) close(now time.Time, cause error) {
 	}
 	c.output.discard()
 }
+
+var expA, expN = flow.Exp("A"), flow.Exp("N")

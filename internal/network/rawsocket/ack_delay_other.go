@@ -1,0 +1,5 @@
+//go:build !linux
+
+package rawsocket
+
+func disableQuickAck(int) {}
