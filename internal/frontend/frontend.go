@@ -47,19 +47,12 @@ type LoopHost interface {
 	AttachLoop(index int, requestRound func()) Worker
 }
 
-// Submitter starts requests as Node.Submit does.
-type Submitter interface {
-	Submit(requests ...*Request)
-}
-
 // Worker is a LoopHost for one loop's goroutine.
 type Worker interface {
 	// Submit is Node.Submit.
 	Submit(requests ...*Request)
 	// RunPending follows each round. It may complete requests of any loop.
 	RunPending()
-	// GetPollInterval returns how long the loop's input may wait, so that one wake-up serves many sockets, or 0.
-	GetPollInterval() time.Duration
 	// Detach follows the last round.
 	Detach()
 }

@@ -7,7 +7,6 @@ import (
 	"net"
 	"runtime"
 	"sync"
-	"sync/atomic"
 
 	"example.com/lodestar/internal/clock"
 )
@@ -36,8 +35,6 @@ type Driver struct {
 	// inputLoop starts with the first TCP connection to a node.
 	inputLoop     *inputLoop
 	inputLoopOnce sync.Once
-	// pollInterval is that of inputLoop.
-	pollInterval atomic.Int64
 }
 
 // NewDriver returns a driver that has started to connect. By default, config.DispatcherCount follows GOMAXPROCS.

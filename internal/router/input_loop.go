@@ -102,7 +102,6 @@ func (l *inputLoop) deliverInputs(now clock.Instant) {
 	l.pollInterval = l.driver.Router.lockMonitor(now).getPollInterval()
 	l.driver.Router.unlockMonitor()
 	l.executor.isPolled.Store(l.IsPolling())
-	l.driver.pollInterval.Store(int64(l.pollInterval))
 }
 
 // polledStream is a connection of an inputLoop.

@@ -1,7 +1,5 @@
 package router
 
-import "time"
-
 // Loop lets an event loop run one dispatcher: it submits to it, and runs the turns that deliver its results.
 type Loop struct {
 	driver *Driver
@@ -34,9 +32,6 @@ func (l *Loop) RunPending() {
 		l.owned.runWokenTurn()
 	}
 }
-
-// GetPollInterval returns how long the loop's input may wait, which is 0 outside long rounds.
-func (l *Loop) GetPollInterval() time.Duration { return time.Duration(l.driver.pollInterval.Load()) }
 
 // Detach follows the loop's last round.
 func (l *Loop) Detach() {

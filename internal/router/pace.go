@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
-	"example.com/lodestar/internal/flow"
 	"example.com/lodestar/internal/frontend/native"
 	"example.com/lodestar/internal/network/routing"
 )
@@ -38,9 +37,6 @@ const (
 
 // scaleLinkCount returns the number of links for which BatchingClient has the same rounds.
 func (m BatchingMode) scaleLinkCount(count int) int {
-	if expR && m == BatchingGateway {
-		return count * 9 / 4
-	}
 	return count * [...]int{BatchingClient: 2, BatchingGateway: 3, BatchingQueueing: 6}[m] / 2
 }
 
@@ -114,5 +110,3 @@ func (m *monitor) getPollInterval() time.Duration {
 	}
 	return 0
 }
-
-var expR = flow.Exp("R")

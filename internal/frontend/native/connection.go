@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os"
 	"slices"
-	"example.com/lodestar/internal/flow"
 	"time"
 
 	"example.com/lodestar/internal/clock"
@@ -40,7 +39,6 @@ const (
 type connection struct {
 	server       *Server
 	stream       multiplex.Stream
-	submitter    frontend.Submitter
 	grant        *auth.Grant
 	shutdown     context.Context
 	stopWatching func() bool
@@ -188,11 +186,12 @@ func (c *connection) flush(now time.Time) error {
 	}
 	if status := c.getStatus(now); status != c.sentStatus {
 		c.sentStatus = status
-		if expA && buffer != nil {
-			*buffer = slices.Insert(*buffer, 0, AppendFrame(nil, TypeStatus, &c.sentStatus)...)
-		} else if err := c.stream.Write(AppendFrame(nil, TypeStatus, &c.sentStatus)); err != nil {
-			return err
+		frame := AppendFrame(nil, TypeStatus, &c.sentStatus)
+		if buffer == nil {
+			return c.stream.Write(frame)
 		}
+		// A busy gateway's weight changes between most replies, so a write of its own would double their packets.
+		*buffer = slices.Insert(*buffer, 0, frame...)
 	}
 	if buffer == nil {
 		return nil
@@ -239,5 +238,3 @@ func (c *connection) close(now time.Time, cause error) {
 	}
 	c.output.discard()
 }
-
-var expA, expN = flow.Exp("A"), flow.Exp("N")

@@ -53,8 +53,6 @@ type plainWorker struct{ frontend.Node }
 
 func (plainWorker) RunPending() {}
 
-func (plainWorker) GetPollInterval() time.Duration { return 0 }
-
 func (plainWorker) Detach() {}
 
 func newLoop(server *Server) *loop {

@@ -179,15 +179,12 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}()
 	waitingStreams := new(multiplex.WaitingStreams)
 	for index := range s.loopCount {
-		shared := newLoop(s)
 		multiplexer, err := multiplex.NewLoop()
-		if flow.Exp("P") {
-			multiplexer, err = multiplex.NewCoalescingLoop(func() time.Duration { return shared.worker.GetPollInterval() })
-		}
 		if err != nil {
 			return fmt.Errorf("start a RESP loop: %w", err)
 		}
 		multiplexer.ShareWaitingStreams(waitingStreams)
+		shared := newLoop(s)
 		shared.maxReplyDelay = flow.LatencyTarget / 2
 		if host, isHost := s.options.Node.(frontend.LoopHost); isHost {
 			shared.worker = host.AttachLoop(index, multiplexer.RequestRound)

@@ -3,28 +3,25 @@ package rawsocket
 import (
 	"sync/atomic"
 	"time"
-	"os"
-	"strings"
 )
 
 // ackDelayExpiry is below the 40 ms for which Linux delays an ACK, by the granularity of that timer.
 const ackDelayExpiry = 30 * time.Millisecond
 
 var processStart = time.Now()
-var expB = strings.Contains(os.Getenv("EXP"), "B")
 
-// AckDelay keeps a TCP socket's ACKs delayed, so that they travel with its next data.
+// AckDelay keeps a TCP socket's ACKs delayed, so that they travel with its next data. It is safe for concurrent use.
 //
-// Linux ends that mode once an ACK has found no data within 40 ms, and resumes it only after a write that follows input
-// more quickly. Otherwise each message of a connection with pauses costs a second packet. It is safe for concurrent use.
+// Linux ends that mode once an ACK has found no data within 40 ms, and resumes it only after a write that
+// follows input more quickly. On a connection with pauses, each message would therefore cost a second packet.
 type AckDelay struct{ readAt atomic.Int64 }
 
-// RecordRead follows each read that returns data.
+// RecordRead follows each read.
 func (d *AckDelay) RecordRead() { d.readAt.Store(int64(time.Since(processStart))) }
 
 // RecordWrite follows each write to descriptor.
 func (d *AckDelay) RecordWrite(descriptor int) {
-	if expB && time.Since(processStart)-time.Duration(d.readAt.Load()) >= ackDelayExpiry {
+	if time.Since(processStart)-time.Duration(d.readAt.Load()) >= ackDelayExpiry {
 		disableQuickAck(descriptor)
 	}
 }

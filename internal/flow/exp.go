@@ -1,8 +1,0 @@
-package flow
-
-import (
-	"os"
-	"strings"
-)
-
-func Exp(name string) bool { return strings.Contains(os.Getenv("EXP"), name) }
