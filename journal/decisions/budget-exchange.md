@@ -64,3 +64,4 @@ The review found one gap in the documented restore: `create-log` saved the budge
 
 **Still open.** An independent model reviewer judged this a trade-off against availability, and no proof that a fix is impossible. Two rules remain untried: keeping the budget low until the listed holders answer or an operator confirms it,
 and confirming a lowering only once PostgreSQL has it. `TestRestoredOriginKeepsTheBudgetOfASilentHolder` is an expected failure.
+The store now [recognizes a copy of its files](../defects/origin/create-log-trusted-silent-nodes.md), which could limit the first rule to restores by file. That was not built: it misses a volume's snapshot, and would stop the misses of a fleet that was only moved.
