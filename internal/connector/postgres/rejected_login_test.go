@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/url"
@@ -74,8 +75,11 @@ func TestMoveOfASecondAddressFailsTheNextDial(t *testing.T) {
 	if <-dialed.done; dialed.err == nil {
 		t.Fatal("the dial succeeded, expected an error after the second address has moved")
 	}
-	f.expectNoProgress()
+	if !errors.Is(dialed.err, context.DeadlineExceeded) { // After a timeout, the address counts as down until its next reply.
+		f.expectNoProgress()
+	}
 	f.waitForStatus(errSeveralPrimaries.Error())
+	f.expectNoProgress()
 }
 
 // The origin can log in nowhere, so only the standby's open connection shows the promotion.

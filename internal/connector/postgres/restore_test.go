@@ -76,7 +76,8 @@ func TestPartlyAppliedTransaction(t *testing.T) {
 			f.createBackup()
 			expected := f.execute("UPDATE pages SET body = repeat('x', 100000); SELECT body FROM pages WHERE id = 1")
 			f.startOrigin()
-			f.waitUntil("a part of the transaction is committed", func() bool { return f.connector.session.Load() != nil && f.getCommittedIndex() > 0 })
+			f.waitUntil("the origin has a session", func() bool { return f.connector.session.Load() != nil })
+			f.waitUntilRecordCountReaches(1)
 			f.stopOrigin()
 			expectedGapCount := 0.0
 			if isRestored {
@@ -85,6 +86,8 @@ func TestPartlyAppliedTransaction(t *testing.T) {
 			}
 			if f.startOrigin(); isRestored {
 				f.confirmHistory(f.server)
+			} else {
+				f.waitUntilRecordCountReaches(1000)
 			}
 			f.expectValue("body:1", expected)
 			f.expectGapCount(expectedGapCount)

@@ -182,7 +182,12 @@ func TestPromotionOfAnUnlistedStandbyStopsEveryResult(t *testing.T) {
 			if outcome := f.backend.ApplyWrites([]origin.Write{{Key: []byte("price:{4}"), Value: []byte("6")}})()[0]; outcome.Status != wire.WriteRefused {
 				t.Fatalf("outcome is %+v, expected a refusal once the standby is missing", outcome)
 			}
-			if _, err := f.backend.AwaitEvidence(); !errors.Is(err, errMissingStandby) {
+			// After a stall of the host, the timeout can precede the marker's commit.
+			err := cdc.ErrBehind
+			for attempt := 0; attempt < 5 && errors.Is(err, cdc.ErrBehind); attempt++ {
+				_, err = f.backend.AwaitEvidence()
+			}
+			if !errors.Is(err, errMissingStandby) {
 				t.Fatalf("an export's evidence is %v, expected errMissingStandby", err)
 			}
 			f.stopOrigin()

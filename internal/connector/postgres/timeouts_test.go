@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/cdc"
 )
@@ -64,9 +66,33 @@ func (f *testFleet) attemptReadAtOrigin(key string) (origin.Row, error) {
 
 // awaitProgress also outlasts otherAddressTimeout, which refuses one marker before the address counts as down.
 func (f *testFleet) awaitProgress() (progress origin.Progress, err error) {
+	ctx, cancel := context.WithCancel(f.Context())
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel()
+	watcher.Go(func() { f.expectNoStandbyOutage(ctx) })
 	for deadline := time.Now().Add(raisedTimeout); ; {
 		if progress, err = f.backend.AwaitProgress(); !errors.Is(err, context.DeadlineExceeded) || time.Now().After(deadline) {
 			return progress, err
+		}
+	}
+}
+
+// expectNoStandbyOutage fails the test if a marker outlasts cdc.EvidenceTimeout for a standby that is down, and not only late.
+// It counts ticks, because a stall of the host drops those.
+func (f *testFleet) expectNoStandbyOutage(ctx context.Context) {
+	const interval = 20 * time.Millisecond
+	outage := missingStandbyDelay
+	for range clock.Ticks(ctx, interval) {
+		for _, standby := range f.connector.getStandbyMonitor().listMissing() {
+			if errors.Is(standby.cause, errStandbyBehind) || errors.Is(standby.cause, errNoReply) || errors.Is(standby.cause, context.DeadlineExceeded) {
+				continue
+			}
+			if outage += interval; outage > cdc.EvidenceTimeout {
+				f.Errorf("a marker has waited for %v, expected no wait for %s: %v", outage, standby.target, standby.cause)
+				return
+			}
+			break
 		}
 	}
 }
