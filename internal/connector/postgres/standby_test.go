@@ -91,8 +91,7 @@ func (f *testFleet) expectNoProgress() {
 func (f *testFleet) expectProgressFor(duration time.Duration) {
 	f.Helper()
 	for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
-		_, err := f.awaitProgress()
-		f.requireNoError(err)
+		f.requireNoError(f.awaitProgress())
 	}
 }
 
@@ -147,7 +146,7 @@ func (f *testFleet) startProofs() (stop func()) {
 	var isStopped atomic.Bool
 	proofs.Go(func() {
 		for !isStopped.Load() {
-			if _, err := f.awaitProgress(); err != nil {
+			if err := f.awaitProgress(); err != nil {
 				f.Errorf("AwaitProgress = %v, expected nil", err)
 				return
 			}

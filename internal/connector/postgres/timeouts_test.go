@@ -65,15 +65,15 @@ func (f *testFleet) attemptReadAtOrigin(key string) (origin.Row, error) {
 }
 
 // awaitProgress also outlasts otherAddressTimeout, which refuses one marker before the address counts as down.
-func (f *testFleet) awaitProgress() (progress origin.Progress, err error) {
+func (f *testFleet) awaitProgress() error {
 	ctx, cancel := context.WithCancel(f.Context())
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	defer cancel()
 	watcher.Go(func() { f.expectNoStandbyOutage(ctx) })
 	for deadline := time.Now().Add(raisedTimeout); ; {
-		if progress, err = f.backend.AwaitProgress(); !errors.Is(err, context.DeadlineExceeded) || time.Now().After(deadline) {
-			return progress, err
+		if _, err := f.backend.AwaitProgress(); !errors.Is(err, context.DeadlineExceeded) || time.Now().After(deadline) {
+			return err
 		}
 	}
 }
