@@ -91,8 +91,7 @@ func (f *testFleet) expectNoProgress() {
 func (f *testFleet) expectProgressFor(duration time.Duration) {
 	f.Helper()
 	for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
-		_, err := f.awaitProgress()
-		f.requireNoError(err)
+		f.requireNoError(f.awaitProgress())
 	}
 }
 
@@ -147,7 +146,7 @@ func (f *testFleet) startProofs() (stop func()) {
 	var isStopped atomic.Bool
 	proofs.Go(func() {
 		for !isStopped.Load() {
-			if _, err := f.awaitProgress(); err != nil {
+			if err := f.awaitProgress(); err != nil {
 				f.Errorf("AwaitProgress = %v, expected nil", err)
 				return
 			}
@@ -182,7 +181,12 @@ func TestPromotionOfAnUnlistedStandbyStopsEveryResult(t *testing.T) {
 			if outcome := f.backend.ApplyWrites([]origin.Write{{Key: []byte("price:{4}"), Value: []byte("6")}})()[0]; outcome.Status != wire.WriteRefused {
 				t.Fatalf("outcome is %+v, expected a refusal once the standby is missing", outcome)
 			}
-			if _, err := f.backend.AwaitEvidence(); !errors.Is(err, errMissingStandby) {
+			// After a stall of the host, the timeout can precede the marker's commit.
+			err := cdc.ErrBehind
+			for attempt := 0; attempt < 5 && errors.Is(err, cdc.ErrBehind); attempt++ {
+				_, err = f.backend.AwaitEvidence()
+			}
+			if !errors.Is(err, errMissingStandby) {
 				t.Fatalf("an export's evidence is %v, expected errMissingStandby", err)
 			}
 			f.stopOrigin()
