@@ -21,7 +21,7 @@ import (
 )
 
 var (
-	wideEntryCount   = flag.Int("wide-entries", 400_000, "entry count of the recipient in TestRecipientOfManyDonors")
+	wideEntryCount   = flag.Int("wide-entries", 400_000, "entry count of the recipient of many donors; each takes about 1 kB of the test's memory")
 	wideReceiveBytes = flag.Int("wide-rate", 16<<20, "bytes per second that this recipient's machine can receive")
 )
 
@@ -83,16 +83,12 @@ func (f *testFleet) fillWideDonors(entryCount int) {
 	}
 }
 
-// With -v it prints the recipient's counts of messages.
-func TestRecipientOfManyDonors(t *testing.T) {
-	testsize.SkipIfShort(t)
-	const startDuration = 500 * time.Millisecond
-	f := startWideFleet(t)
+// restartWideRecipient restarts it empty, on a machine that receives bytesPerSecond.
+func (f *testFleet) restartWideRecipient(bytesPerSecond int) *testNode {
 	f.fillWideDonors(*wideEntryCount)
 	f.nodes[wideRecipient].process.Kill()
 	f.run(5 * time.Second)
-
-	var idleAt, firstRequestAt time.Duration
+	var idleAt time.Duration
 	getDelay := f.world.GetDelay
 	// All messages of the recipient's machine wait in one queue with its chunks.
 	f.world.GetDelay = func(from, to rpc.Address) time.Duration {
@@ -105,10 +101,23 @@ func TestRecipientOfManyDonors(t *testing.T) {
 		if from.Region == "r1" || byteCount < 1<<10 {
 			return 0
 		}
-		duration := time.Duration(byteCount) * time.Second / time.Duration(*wideReceiveBytes)
+		duration := time.Duration(byteCount) * time.Second / time.Duration(bytesPerSecond)
 		idleAt = max(idleAt, f.world.GetElapsed()) + duration
 		return duration
 	}
+	f.memoryLimit = 4 << 30
+	node := f.startNode(wideRecipient, vfs.NewMem())
+	// The reads keep the receive rate in force, as the resident reads of routers do.
+	rpc.Repeat(node.process, 100*time.Millisecond, node.metrics.readsBySource[frontend.SourceLocal].Inc)
+	return node
+}
+
+// With -v it prints the recipient's counts of messages.
+func TestRecipientOfManyDonors(t *testing.T) {
+	testsize.SkipIfShort(t)
+	const startDuration = 500 * time.Millisecond
+	f := startWideFleet(t)
+	var firstRequestAt time.Duration
 	var chunkCount, pingCount, receivedBytes, earlyRequestCount, largestChunkBytes int
 	earlyDonors := map[rpc.Address]bool{}
 	f.world.OnDeliver = func(from, to rpc.Address, _ []byte, message wire.Message) {
@@ -130,10 +139,8 @@ func TestRecipientOfManyDonors(t *testing.T) {
 			}
 		}
 	}
-	f.memoryLimit = 4 << 30
-	node, startedAt := f.startNode(wideRecipient, vfs.NewMem()), f.world.GetElapsed()
-	// The reads keep the receive rate in force, as the resident reads of routers do.
-	rpc.Repeat(node.process, 100*time.Millisecond, node.metrics.readsBySource[frontend.SourceLocal].Inc)
+	node := f.restartWideRecipient(*wideReceiveBytes)
+	startedAt := f.world.GetElapsed()
 	f.waitUntil(time.Second, "ready", node.IsReady)
 	readyLinkCount := 0
 	for link := range node.membership.listPeerLinks {
@@ -156,5 +163,89 @@ func TestRecipientOfManyDonors(t *testing.T) {
 	}
 	if maxCount := widePartitionCount * 3 / 2; readyLinkCount > maxCount {
 		t.Errorf("the recipient had %d links when it was ready, expected at most %d", readyLinkCount, maxCount)
+	}
+}
+
+// A donor at a low rate sends small chunks, so its partition needs more turns than the others.
+func TestPartitionWithSlowDonorsIsNotLeftOver(t *testing.T) {
+	testsize.SkipIfShort(t)
+	const maxTail = 1500 * time.Millisecond
+	f := startWideFleet(t)
+	f.nodes["r0-0"].setTransferRate(1 << 20)
+	f.nodes["r2-0"].setTransferRate(1 << 20)
+	node := f.restartWideRecipient(8 << 20)
+	startedAt := f.world.GetElapsed()
+	f.waitUntil(time.Second, "ready", node.IsReady)
+	f.waitUntil(10*time.Minute, "one transfer", func() bool { return node.warmer.recipient.CountTransfers() <= 1 })
+	tailStartedAt := f.world.GetElapsed()
+	f.waitUntil(10*time.Minute, "warm", node.isWarm)
+	t.Logf("warm after %v", f.world.GetElapsed()-startedAt)
+	if tail := f.world.GetElapsed() - tailStartedAt; tail > maxTail {
+		t.Errorf("the last partition took %v longer than the others, expected at most %v", tail, maxTail)
+	}
+}
+
+func TestRecipientLeavesFirstDonorsThatOnlyRefuse(t *testing.T) {
+	testsize.SkipIfShort(t)
+	f := startWideFleet(t)
+	for partition := range widePartitionCount {
+		f.nodes[fmt.Sprintf("r2-%d", partition)].warmer.donor.CanSendChunk = func(rpc.Conn) bool { return false }
+	}
+	f.waitUntil(10*time.Second, "warm", f.startNode(wideRecipient, vfs.NewMem()).isWarm)
+}
+
+func TestWarmNodeDoesNotDialReturningOwnersAtOnce(t *testing.T) {
+	testsize.SkipIfShort(t)
+	const duration, maxDialCount = 200 * time.Millisecond, 8
+	f := startWideFleet(t)
+	publishMap := func(isAlive bool) {
+		next := *f.backend.placement
+		next.Epoch, next.Nodes = next.Epoch+1, slices.Clone(next.Nodes)
+		for index := range next.Nodes {
+			next.Nodes[index].IsAlive = isAlive || next.Nodes[index].Name == wideRecipient
+		}
+		f.backend.placement = &next
+	}
+	for _, node := range f.backend.placement.Nodes {
+		if node.Name != wideRecipient {
+			f.nodes[node.Name].process.Kill()
+		}
+	}
+	publishMap(false)
+	f.run(5 * time.Second)
+	f.world.DialCount = 0
+	publishMap(true)
+	f.run(duration)
+	if epoch := f.nodes[wideRecipient].GetPlacement().Epoch; epoch != f.backend.placement.Epoch || f.world.DialCount > maxDialCount {
+		t.Errorf("%d dials in %v and map epoch %d, expected at most %d and epoch %d", f.world.DialCount, duration, epoch, maxDialCount, f.backend.placement.Epoch)
+	}
+}
+
+// The scan of a hot tier returns few bytes for its work, so bytes alone would not limit it.
+func TestDonorRateLimitsHotScans(t *testing.T) {
+	testsize.SkipIfShort(t)
+	const rate, entryCount = 256 << 10, 600_000
+	f := startFleet(t, 2)
+	f.memoryLimit = 256 << 20
+	donor := f.startNode("r1-0", vfs.NewMem())
+	f.waitUntil(2*time.Second, "the donor", donor.isWarm)
+	entry := keyspace.Entry{Version: 1, Kind: keyspace.KindValue}
+	for item := range entryCount {
+		entry.Key = fmt.Appendf(entry.Key[:0], "price:{%d}", item)
+		donor.partitions.store.Put(testPartitionCount.LocateKey(entry.Key), keyspace.HashKey(entry.Key), &entry, store.PutSpeculative)
+	}
+	donor.setTransferRate(rate)
+	f.world.GetDelay = func(_, _ rpc.Address) time.Duration { return time.Millisecond }
+	var arrivals []time.Duration
+	f.world.OnDeliver = func(_, _ rpc.Address, _ []byte, message wire.Message) {
+		if chunk, isChunk := message.(*wire.TransferChunk); isChunk && chunk.Status == wire.TransferOK && len(chunk.Entries) == 0 && !chunk.IsLast {
+			arrivals = append(arrivals, f.world.GetElapsed())
+		}
+	}
+	f.startNode("r0-0", vfs.NewMem())
+	const chunkCount, minInterval = 16, 15 * time.Millisecond
+	f.waitUntil(time.Minute, "empty chunks of hot tiers", func() bool { return len(arrivals) > chunkCount })
+	if interval := (arrivals[chunkCount] - arrivals[0]) / chunkCount; interval < minInterval {
+		t.Errorf("hot scans are %v apart, expected at least %v", interval, minInterval)
 	}
 }

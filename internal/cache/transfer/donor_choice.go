@@ -22,6 +22,8 @@ const (
 	// region restarts, each donor would otherwise get the handshakes and hot scans of dozens of recipients at once.
 	initialDonorCount = 4
 	donorInterval     = 50 * time.Millisecond
+	// minSecondDonorTokens are unused only while no transfer waits for its first donor.
+	minSecondDonorTokens = 2
 )
 
 // Owner is a node that may donate a partition.
@@ -79,13 +81,15 @@ func (donors *donorTable) getState(link *rpc.Link) *donorState {
 	return donors.states[link]
 }
 
-// admitOwner returns the state of owner, or nil if t must wait for donorInterval to use it. Every partition gets one donor
-// before any gets a second. After a cold report t asks all owners, because only their reports together can end it.
+// admitOwner returns the state of owner, or nil if t must wait for donorInterval to use it.
+// After a cold report t asks all owners, because only their reports together can end it.
 func (donors *donorTable) admitOwner(now clock.Instant, t *Transfer, owner Owner, hasDonor bool) *donorState {
-	if donors.states[owner.Link] != nil || owner.IsLocal || len(t.coldDonors) > 0 || (!hasDonor || t.phase > phaseHottestPass) && donors.additions.TakeToken(now) {
-		return donors.getState(owner.Link)
+	if donors.states[owner.Link] == nil && !owner.IsLocal && len(t.coldDonors) == 0 {
+		if hasDonor && donors.additions.GetTokens(now) < minSecondDonorTokens || !donors.additions.TakeToken(now) {
+			return nil
+		}
 	}
-	return nil
+	return donors.getState(owner.Link)
 }
 
 // chooseDonor returns the best responsive donor of t that may be warm, if any, and whether any owner may be warm.

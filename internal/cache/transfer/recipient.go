@@ -75,7 +75,7 @@ type Recipient struct {
 	RecipientOptions
 	env         rpc.Env
 	byPartition []*Transfer
-	// transfers is in the order of their turns. RequestChunks removes those that have ended.
+	// transfers is in the order of their turns within a phase. RequestChunks removes those that have ended.
 	transfers     []*Transfer
 	requests      []*chunkRequest
 	lastRequestID uint64
@@ -368,9 +368,18 @@ func (r *Recipient) completeRequest(request *chunkRequest, chunk *chunkBuffer) {
 	if t.phase == phaseEnded {
 		r.finishTransfer(t, Received)
 	}
-	// Taking turns makes the transfers end together. One that was left over would
-	// move a single chunk per round trip.
-	r.transfers = append(slices.DeleteFunc(r.transfers, func(other *Transfer) bool { return other == t }), t)
+	r.requeueTransfer(t)
+}
+
+// requeueTransfer puts t before the transfers with a greater cursor. They then end together, although
+// their donors differ. One that was left over would move a single chunk per round trip.
+func (r *Recipient) requeueTransfer(t *Transfer) {
+	r.transfers = slices.DeleteFunc(r.transfers, func(other *Transfer) bool { return other == t })
+	index := slices.IndexFunc(r.transfers, func(other *Transfer) bool { return other.phase == t.phase && other.cursor > t.cursor })
+	if index < 0 {
+		index = len(r.transfers)
+	}
+	r.transfers = slices.Insert(r.transfers, index, t)
 }
 
 // acceptChunk installs the part of the filter, and reports whether the entries are usable. err is that of its decoding.
