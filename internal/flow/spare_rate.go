@@ -22,8 +22,6 @@ const (
 	overloadSampleCount = 16
 	// maxUnusedRatio is the ratio of the rate to its throughput at which it stops rising.
 	maxUnusedRatio = 2
-	// resumeShare is the part of its throughput at which a rate resumes after an overload.
-	resumeShare = 0.85
 )
 
 // SpareRate paces bulk traffic at the capacity that other traffic leaves. It is a
@@ -38,8 +36,6 @@ type SpareRate struct {
 	// lateSampleCount is the number of consecutive samples that count towards overloadSampleCount.
 	lateSampleCount int
 	restartRate     float64
-	// resumeRate, unless 0, returns when the queue of an overload has emptied.
-	resumeRate float64
 }
 
 // NewSpareRate starts at initialRate.
@@ -57,14 +53,6 @@ func (r *SpareRate) RecordSample(now clock.Instant, queueDelay time.Duration, is
 	factor := math.Exp(r.recordDelay(min(queueDelay, MaxQueueDelay)))
 	// A short delay says nothing about a rate far above the throughput, and lowering that rate has no effect.
 	testedRate := maxUnusedRatio * max(r.throughput, sample.throughput)
-	if r.lateSampleCount == overloadSampleCount {
-		r.resumeRate = resumeShare * min(r.rate, r.throughput)
-	}
-	if r.resumeRate > 0 && r.emptySampleCount > 0 {
-		r.setRate(max(r.rate, r.resumeRate))
-		r.resumeRate = 0
-		return
-	}
 	if r.lateSampleCount >= overloadSampleCount {
 		testedRate = min(testedRate, r.restartRate)
 	}
