@@ -23,7 +23,7 @@ const (
 
 func init() {
 	harness.Register(harness.Benchmark{Name: "reads", Summary: "GET, pipelined GET and MGET throughput", Flags: &flags, Run: compareReads})
-	harness.Register(harness.Benchmark{Name: "read-cost", Summary: "Keys per CPU-second on one core, beside 2,000 writes/s of distinct keys", Run: compareReadCost})
+	harness.Register(harness.Benchmark{Name: "read-cost", Summary: "Keys per CPU-second on one core, beside 2,000 writes/s of distinct keys, and those of the system calls alone", Run: compareReadCost})
 	harness.Register(harness.Benchmark{Name: "sizes", Summary: "GET throughput with values from 16 B to 1 MiB", Run: compareValueSizes})
 	harness.Register(harness.Benchmark{Name: "connections", Summary: "Throughput with 1 to 10,000 connections", Run: compareConnectionCounts})
 }
@@ -32,24 +32,24 @@ func (s *sample) getDiskFigure() harness.Figure {
 	return harness.Figure{Name: diskFigure, Value: float64(s.diskBytes) / 1e6 / s.Elapsed.Seconds()}
 }
 
-// compareThroughput runs a closed loop against every target. It returns nil if --reads-only excludes title.
-func (b *testbed) compareThroughput(ctx context.Context, title string, traffic load.Options) (*harness.Results, error) {
+func (b *testbed) newThroughputContender(name string, t *target, traffic load.Options) harness.Contender {
+	return harness.Contender{Name: name, Measure: func(ctx context.Context) ([]harness.Figure, error) {
+		s, err := b.runLoad(ctx, t, traffic)
+		return append(getThroughputFigures(float64(s.KeyCount), s.Elapsed, s.cpuTime), s.getDiskFigure()), err
+	}}
+}
+
+// compareThroughput runs contenders, and a closed loop against every target. It returns nil if --reads-only excludes title.
+func (b *testbed) compareThroughput(ctx context.Context, title string, traffic load.Options, contenders ...harness.Contender) (*harness.Results, error) {
 	if !strings.Contains(title, flags.Only) {
 		return nil, nil
 	}
-	var contenders []harness.Contender
-	addContender := func(name string, t *target, traffic load.Options) {
-		contenders = append(contenders, harness.Contender{Name: name, Measure: func(ctx context.Context) ([]harness.Figure, error) {
-			s, err := b.runLoad(ctx, t, traffic)
-			return append(getThroughputFigures(float64(s.KeyCount), s.Elapsed, s.cpuTime), s.getDiskFigure()), err
-		}})
-	}
 	for _, t := range b.targets {
-		addContender(t.name, t, traffic)
+		contenders = append(contenders, b.newThroughputContender(t.name, t, traffic))
 		if t.fleet != nil && traffic.Command == load.MultiGet {
 			versioned := traffic
 			versioned.Command = load.VersionedMulti
-			addContender(t.name+", LS.MGET", t, versioned)
+			contenders = append(contenders, b.newThroughputContender(t.name+", LS.MGET", t, versioned))
 		}
 	}
 	results, err := b.env.Compare(ctx, title, contenders...)
@@ -117,7 +117,11 @@ func compareReadCost(ctx context.Context, env *harness.Env) error {
 		for _, request := range []shape{pipelinedGet, pageGet, singleGet} {
 			traffic := request.makeTraffic(trace, 64)
 			traffic.WriteRate, traffic.HasUniformWrites = 2000, true
-			if _, err := b.compareThroughput(ctx, request.name, traffic); err != nil {
+			roofline, err := b.startRoofline(ctx, traffic)
+			if err != nil {
+				return err
+			}
+			if _, err := b.compareThroughput(ctx, request.name, traffic, roofline); err != nil {
 				return err
 			}
 		}
