@@ -21,9 +21,15 @@ const (
 	diskFigure       = "snapshot MB/s"
 )
 
+var readCostFlags struct {
+	PageKeys   int     `default:"24" help:"Keys of an MGET. Its request must fit in one packet, and its reply in a socket's buffer."`
+	ValueBytes int     `help:"The size of every value, from 8. The default is the sizes of the base data set."`
+	Skew       float64 `default:"0.99" help:"The Zipf exponent of the reads; 0 is uniform."`
+}
+
 func init() {
 	harness.Register(harness.Benchmark{Name: "reads", Summary: "GET, pipelined GET and MGET throughput", Flags: &flags, Run: compareReads})
-	harness.Register(harness.Benchmark{Name: "read-cost", Summary: "Keys per CPU-second on one core, beside 2,000 writes/s of distinct keys, and those of the system calls alone", Run: compareReadCost})
+	harness.Register(harness.Benchmark{Name: "read-cost", Summary: "Keys per CPU-second on one core, beside 2,000 writes/s of distinct keys, and those of the system calls alone", Flags: &readCostFlags, Run: compareReadCost})
 	harness.Register(harness.Benchmark{Name: "sizes", Summary: "GET throughput with values from 16 B to 1 MiB", Run: compareValueSizes})
 	harness.Register(harness.Benchmark{Name: "connections", Summary: "Throughput with 1 to 10,000 connections", Run: compareConnectionCounts})
 }
@@ -111,10 +117,15 @@ func compareReads(ctx context.Context, env *harness.Env) error {
 }
 
 func compareReadCost(ctx context.Context, env *harness.Env) error {
-	config := env.NewFleetConfig()
-	trace := load.NewTrace(config.GetDataset(), harness.ZipfExponent)
-	return runTestbed(ctx, env, 1, config, func(b *testbed) error {
-		for _, request := range []shape{pipelinedGet, pageGet, singleGet} {
+	fleetConfig := env.NewFleetConfig()
+	if size := readCostFlags.ValueBytes; size > 0 {
+		fleetConfig.ValueSizes = config.ValueSizes{Price: size, Stock: size, Catalog: size}
+		fleetConfig.CacheMemory += config.ByteSize(env.Items * 4 * uint64(size))
+	}
+	trace := load.NewTrace(fleetConfig.GetDataset(), readCostFlags.Skew)
+	page := shape{fmt.Sprintf("MGET of %d", readCostFlags.PageKeys), load.MultiGet, readCostFlags.PageKeys}
+	return runTestbed(ctx, env, 1, fleetConfig, func(b *testbed) error {
+		for _, request := range []shape{pipelinedGet, page, singleGet} {
 			traffic := request.makeTraffic(trace, 64)
 			traffic.WriteRate, traffic.HasUniformWrites = 2000, true
 			roofline, err := b.startRoofline(ctx, traffic)

@@ -41,7 +41,7 @@ func serveConnections(listener int, reply []byte) {
 		requireSuccess(unix.EpollCtl(poller, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)}))
 	}
 	watchDescriptor(listener, unix.EPOLLIN)
-	events, input := make([]unix.EpollEvent, 256), make([]byte, 16<<10)
+	events, input := make([]unix.EpollEvent, 256), make([]byte, 64<<10)
 	for {
 		count, _ := unix.EpollWait(poller, events, -1) // It is -1 after a signal.
 		for _, event := range events[:max(count, 0)] {
