@@ -1,9 +1,7 @@
 package store
 
 import (
-	"os"
 	"runtime"
-	"strconv"
 	"sync/atomic"
 	"unsafe"
 
@@ -102,15 +100,7 @@ func (s *Store) readGroups(lookups []Lookup, buffer []byte, state probeGroup) (c
 		group := lookups[count:min(count+len(state.probes), len(lookups))]
 		s.prefetchGroup(group, &state)
 		hasLongValue := false
-		for index := 0; index < len(group); index++ {
-			if Mode&1 != 0 && !hasLongValue {
-				n, size := readShortEntries(group[index:], state.probes[index:], state.ranges[index:], buffer, firstReadIndex+uint64(count))
-				buffer = buffer[:size]
-				count += n
-				if index += n; index == len(group) {
-					break
-				}
-			}
+		for index := range group {
 			state.probes[index].draw = getDraw(firstReadIndex + uint64(count))
 			outcome := state.probes[index].segment.readEntry(&group[index], &state.probes[index], state.ranges[index], &buffer, count == 0)
 			if outcome == readConflict {
@@ -327,70 +317,4 @@ func (s *Store) retryRead(lookup *Lookup, draw uint32, buffer *[]byte, canGrow b
 			s.readers.beginStarvedRead()
 		}
 	}
-}
-
-var Mode, _ = strconv.Atoi(os.Getenv("MODE"))
-
-var maxDraws = func() (t [32]uint32) {
-	for u := range usage(32) {
-		t[u] = ^uint32(0)
-		if u&usageRecent != 0 {
-			t[u] = uint32((1<<32 - 1) / u.getFrequency().getReadsPerStep())
-			if u.getFrequency() == maxFrequency {
-				t[u] = 0
-			}
-		}
-	}
-	return
-}()
-
-func readShortEntries(group []Lookup, probes []probe, cells []prefetch.Range, buffer []byte, readIndex uint64) (count, size int) {
-	probes, cells = probes[:len(group)], cells[:len(group)]
-	size = len(buffer)
-	base := unsafe.Pointer(unsafe.SliceData(buffer))
-	for count = range group {
-		lookup, p, cell := &group[count], &probes[count], cells[count]
-		if p.candidate.bucket == nil {
-			return
-		}
-		header := int(*(*uint16)(cell.Address))
-		versionSize, keySize := header>>versionSizeShift&7+1, header>>keySizeShift
-		key := unsafe.Add(cell.Address, shortHeaderBytes+versionSize)
-		valueSize := cell.Size - shortHeaderBytes - versionSize - keySize - header>>paddingShift&maxPaddingBytes
-		if keySize != len(lookup.Key) || keySize == longFormKeySize || uint(valueSize) > prefetch.PrefixBytes || size+valueSize+64 > cap(buffer) {
-			return
-		}
-		if k := unsafe.Pointer(unsafe.SliceData(lookup.Key)); Mode&2 != 0 && uint(keySize-8) <= 16 {
-			m := keySize/2 - 4
-			if (*(*uint64)(k)^*(*uint64)(key))|(*(*uint64)(unsafe.Add(k, m))^*(*uint64)(unsafe.Add(key, m)))|(*(*uint64)(unsafe.Add(k, keySize-8))^*(*uint64)(unsafe.Add(key, keySize-8))) != 0 {
-				return
-			}
-		} else if unsafe.String((*byte)(key), keySize) != string(lookup.Key) {
-			return
-		}
-		version := keyspace.Version(*(*uint64)(unsafe.Add(cell.Address, shortHeaderBytes)) & (^uint64(0) >> ((64 - 8*versionSize) & 63)))
-		d, src := unsafe.Add(base, size), unsafe.Add(key, keySize)
-		if Mode&4 != 0 {
-			for o := 0; ; {
-				*(*[16]byte)(unsafe.Add(d, o)) = *(*[16]byte)(unsafe.Add(src, o))
-				*(*[16]byte)(unsafe.Add(d, o+16)) = *(*[16]byte)(unsafe.Add(src, o+16))
-				if o += 32; o >= valueSize {
-					break
-				}
-			}
-		} else {
-			copy(getBytes(d, valueSize), getBytes(src, valueSize))
-		}
-		if s := p.segment; s.locks[getTag(lookup.Hash)].sequence.Load() != p.sequence&^1 || s.partitions[lookup.Partition].epoch.Load() != p.epoch {
-			return
-		}
-		lookup.Kind, lookup.Version, lookup.Value = keyspace.Kind(header&3), version, buffer[size:size+valueSize:size+valueSize]
-		size += valueSize
-		draw := getDraw(readIndex + uint64(count))
-		if Mode&16 != 0 {
-		} else if Mode&8 == 0 || draw <= maxDraws[p.candidate.getUsage()&31] {
-			p.candidate.recordRead(draw)
-		}
-	}
-	return len(group), size
 }
