@@ -101,14 +101,14 @@ func (s *Store) readGroups(lookups []Lookup, buffer []byte, state probeGroup) (c
 		s.prefetchGroup(group, &state)
 		hasLongValue := false
 		for index := range group {
+			state.probes[index].draw = getDraw(firstReadIndex + uint64(count))
 			outcome := state.probes[index].segment.readEntry(&group[index], &state.probes[index], state.ranges[index], &buffer, count == 0)
 			if outcome == readConflict {
-				outcome = s.retryRead(&group[index], &state.probes[index], &buffer, count == 0)
+				outcome = s.retryRead(&group[index], state.probes[index].draw, &buffer, count == 0)
 			}
 			if outcome == readBufferTooSmall {
 				// Readers are pooled, so a simulation is repeatable only if no draw depends on the buffer's size.
 				s.readCount.Add(-uint64(len(lookups) - count))
-				recordReads(state.probes[:index], firstReadIndex+uint64(count-index))
 				return count, buffer
 			}
 			count++
@@ -117,7 +117,6 @@ func (s *Store) readGroups(lookups []Lookup, buffer []byte, state probeGroup) (c
 				prefetchLongValues(state.probes[index+1:len(group)], state.ranges[index+1:], cap(buffer)-len(buffer))
 			}
 		}
-		recordReads(state.probes[:len(group)], firstReadIndex+uint64(count-len(group)))
 	}
 	return count, buffer
 }
@@ -285,24 +284,24 @@ func (s *segment) readEntry(lookup *Lookup, p *probe, cell prefetch.Range, buffe
 	case end <= cap(*buffer):
 		*buffer = (*buffer)[:end]
 		lookup.Kind, lookup.Version, lookup.Value = view.kind, view.version, (*buffer)[start:end:end]
+		found.recordRead(p.draw)
 	case canGrow:
 		*buffer = make([]byte, 0, max(end, min(2*cap(*buffer), keyspace.MaxValueBytes)))
 		return readConflict
 	default:
 		return readBufferTooSmall
 	}
-	p.candidate = found
 	return readComplete
 }
 
 // retryRead repeats readEntry until it has no conflict.
-func (s *Store) retryRead(lookup *Lookup, p *probe, buffer *[]byte, canGrow bool) readOutcome {
+func (s *Store) retryRead(lookup *Lookup, draw uint32, buffer *[]byte, canGrow bool) readOutcome {
 	var lastWrite int64
 	for conflictCount := 0; ; {
-		*p = probe{}
-		s.locateLeaf(lookup, p)
+		p := probe{draw: draw}
+		s.locateLeaf(lookup, &p)
 		if p.sequence = p.segment.locks[getTag(lookup.Hash)].sequence.Load(); p.sequence&1 == 0 {
-			if outcome := p.segment.readEntry(lookup, p, prefetch.Range{}, buffer, canGrow); outcome != readConflict {
+			if outcome := p.segment.readEntry(lookup, &p, prefetch.Range{}, buffer, canGrow); outcome != readConflict {
 				if conflictCount >= maxConflictCount {
 					s.readers.endStarvedRead()
 				}
@@ -317,36 +316,5 @@ func (s *Store) retryRead(lookup *Lookup, p *probe, buffer *[]byte, canGrow bool
 		if conflictCount++; conflictCount == maxConflictCount {
 			s.readers.beginStarvedRead()
 		}
-	}
-}
-
-var maxDraws = func() (t [32]uint32) {
-	for u := range usage(32) {
-		t[u] = ^uint32(0)
-		if u&usageRecent != 0 {
-			t[u] = uint32((1<<32 - 1) / u.getFrequency().getReadsPerStep())
-			if u.getFrequency() == maxFrequency {
-				t[u] = 0
-			}
-		}
-	}
-	return
-}()
-
-func recordReads(probes []probe, firstReadIndex uint64) {
-	var raised [largeGroupSize]uint8
-	count := 0
-	for index := range probes {
-		if found := probes[index].candidate; found.bucket != nil {
-			raised[count%largeGroupSize] = uint8(index)
-			var increment int
-			if getDraw(firstReadIndex+uint64(index)) <= maxDraws[found.getUsage()] {
-				increment = 1
-			}
-			count += increment
-		}
-	}
-	for _, index := range raised[:count] {
-		probes[index].candidate.recordRead(getDraw(firstReadIndex + uint64(index)))
 	}
 }
