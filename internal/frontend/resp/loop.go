@@ -32,7 +32,6 @@ type loop struct {
 	workspace, groupWorkspace *workspace
 	group                     []groupMember
 	requests                  []*frontend.Request
-	replies                   replyAllocator
 	// submitCount is how often requests has been passed to the node.
 	submitCount uint64
 	// maxReplyDelay is 0 where turns must not depend on real time.

@@ -44,7 +44,7 @@ func (c *connection) newReply(definition *command, keys [][]byte, options readOp
 	if outcome := c.reserveMemory(reservedBytes); outcome != reservationGranted {
 		return nil, outcome
 	}
-	r := c.loop.replies.allocateReply(len(keys), storageBytes)
+	r := allocateReply(len(keys), storageBytes)
 	r.definition, r.protocol, r.account, r.reservedBytes = definition, c.protocol, c.memory.current, reservedBytes
 	r.encoded = r.store(encoded)
 	r.setKeys(keys, options)

@@ -20,7 +20,6 @@ func (p *pipeline) advance(out *output) executionStatus {
 	p.collectResults()
 	status := statusContinue
 	for !p.isEmpty() && status == statusContinue {
-		p.replies.head.prefetchSuccessors()
 		status = p.sendHead(out)
 	}
 	switch {
