@@ -28,6 +28,11 @@ const (
 	// largeGroupSize is that number in a larger batch, which waits for each
 	// link of prefetchGroup's chain once.
 	largeGroupSize = 128
+	// stepSize is the number of lookups that each stage of a read takes at once. A longer
+	// burst of prefetches exceeds the processor's miss buffers; see journal/decisions/read-roofline.md.
+	stepSize = 8
+	// prefetchDistance is how far the first stage of prefetchAhead is ahead of the read, in lookups.
+	prefetchDistance = 3 * stepSize
 	// maxConflictCount is the number of writes that may defeat one lookup
 	// before the writer has to wait for it.
 	maxConflictCount = 16
@@ -44,6 +49,8 @@ type probe struct {
 	candidate slot
 	// draw decides whether the read raises a logarithmic frequency.
 	draw uint32
+	// hasOverflowed is true if the home bucket lacks the tag, and the lookup's range is the next bucket.
+	hasOverflowed bool
 }
 
 // probeGroup holds the probes of up to largeGroupSize lookups.
@@ -98,23 +105,27 @@ func (s *Store) readGroups(lookups []Lookup, buffer []byte, state probeGroup) (c
 	firstReadIndex := s.readCount.Add(uint64(len(lookups))) - uint64(len(lookups)) + 1
 	for count < len(lookups) {
 		group := lookups[count:min(count+len(state.probes), len(lookups))]
-		s.prefetchGroup(group, &state)
-		hasLongValue := false
-		for index := range group {
-			state.probes[index].draw = getDraw(firstReadIndex + uint64(count))
-			outcome := state.probes[index].segment.readEntry(&group[index], &state.probes[index], state.ranges[index], &buffer, count == 0)
-			if outcome == readConflict {
-				outcome = s.retryRead(&group[index], state.probes[index].draw, &buffer, count == 0)
-			}
-			if outcome == readBufferTooSmall {
-				// Readers are pooled, so a simulation is repeatable only if no draw depends on the buffer's size.
-				s.readCount.Add(-uint64(len(lookups) - count))
-				return count, buffer
-			}
-			count++
-			if !hasLongValue && len(group[index].Value) > prefetch.PrefixBytes {
-				hasLongValue = true
-				prefetchLongValues(state.probes[index+1:len(group)], state.ranges[index+1:], cap(buffer)-len(buffer))
+		s.locateBuckets(group, &state)
+		for start := -prefetchDistance; start < len(group); start += stepSize {
+			state.prefetchAhead(group, start)
+			end, hasLongValue := min(start+stepSize, len(group)), false
+			for index := max(start, 0); index < end; index++ {
+				p := &state.probes[index]
+				p.draw = getDraw(firstReadIndex + uint64(count))
+				outcome := p.segment.readEntry(&group[index], p, state.ranges[index], &buffer, count == 0)
+				if outcome == readConflict {
+					outcome = s.retryRead(&group[index], p.draw, &buffer, count == 0)
+				}
+				if outcome == readBufferTooSmall {
+					// Readers are pooled, so a simulation is repeatable only if no draw depends on the buffer's size.
+					s.readCount.Add(-uint64(len(lookups) - count))
+					return count, buffer
+				}
+				count++
+				if !hasLongValue && len(group[index].Value) > prefetch.PrefixBytes {
+					hasLongValue = true
+					prefetchLongValues(state.probes[index+1:end], state.ranges[index+1:], cap(buffer)-len(buffer))
+				}
 			}
 		}
 	}
@@ -159,15 +170,33 @@ func (s *Store) locateLeaf(lookup *Lookup, p *probe) {
 // and the values displace even the small tables from the cache. Each link has a
 // short loop of its own, so that the processor overlaps its misses for all lookups.
 func (s *Store) prefetchGroup(group []Lookup, state *probeGroup) {
-	probes, ranges := state.probes[:len(group)], state.ranges[:len(group)]
 	s.locateBuckets(group, state)
-	prefetch.FirstLines(ranges)
-	// The lookups whose home bucket has overflowed and lacks their tag.
-	var overflowed [largeGroupSize]uint8
-	overflowedCount := 0
+	prefetch.FirstLines(state.ranges[:len(group)])
+	state.matchBuckets(group, 0, len(group))
+	state.prefetchCells(group, 0, len(group))
+}
+
+// prefetchAhead runs the stages of prefetchGroup that follow locateBuckets, each for one
+// of the steps after that at start. Their loads complete while that step is being read.
+func (g *probeGroup) prefetchAhead(group []Lookup, start int) {
+	if first := start + prefetchDistance; first < len(group) {
+		prefetch.FirstLines(g.ranges[first:min(first+stepSize, len(group))])
+	}
+	if first := start + 2*stepSize; first >= 0 && first < len(group) {
+		g.matchBuckets(group, first, min(first+stepSize, len(group)))
+	}
+	if first := start + stepSize; first >= 0 && first < len(group) {
+		g.prefetchCells(group, first, min(first+stepSize, len(group)))
+	}
+}
+
+// matchBuckets searches the home buckets of group[first:end], and requests each
+// candidate's cell size, or else the next bucket.
+func (g *probeGroup) matchBuckets(group []Lookup, first, end int) {
+	group, probes, ranges := group[first:end], g.probes[first:end], g.ranges[first:end]
 	for index := range group {
 		p, tag := &probes[index], getTag(group[index].Hash)
-		p.sequence, p.candidate = p.segment.locks[tag].sequence.Load(), slot{} // before the bucket
+		p.sequence, p.candidate, p.hasOverflowed = p.segment.locks[tag].sequence.Load(), slot{}, false // before the bucket
 		if p.leaf == nil {
 			continue
 		}
@@ -175,27 +204,29 @@ func (s *Store) prefetchGroup(group []Lookup, state *probeGroup) {
 		if matches := b.matchTag(tag); matches != 0 {
 			p.selectCandidate(b, matches)
 			ranges[index].Address = unsafe.Pointer(p.segment.getCellSizeElement(p.candidate.getCell()))
-		} else if b.overflowCount != 0 {
+		} else if p.hasOverflowed = b.overflowCount != 0; p.hasOverflowed {
 			ranges[index].Address = unsafe.Pointer(p.leaf.getBucket(p.segment.getNextBucket(p.segment.getHomeBucket(group[index].Hash))))
-			overflowed[overflowedCount] = uint8(index)
-			overflowedCount++
 		}
 	}
 	prefetch.FirstLines(ranges)
-	for index := range probes {
-		if candidate := probes[index].candidate; candidate.bucket != nil {
-			ranges[index].Address, ranges[index].Size = probes[index].segment.getCell(candidate.getCell())
+}
+
+// prefetchCells sets the ranges of group[first:end] to their candidates' cells, and requests those.
+func (g *probeGroup) prefetchCells(group []Lookup, first, end int) {
+	group, probes, ranges := group[first:end], g.probes[first:end], g.ranges[first:end]
+	for index := range group {
+		p := &probes[index]
+		if p.hasOverflowed {
+			b := (*bucket)(ranges[index].Address)
+			if matches := b.matchTag(getTag(group[index].Hash)); matches != 0 {
+				p.selectCandidate(b, matches)
+			}
+		}
+		if p.candidate.bucket != nil {
+			ranges[index].Address, ranges[index].Size = p.segment.getCell(p.candidate.getCell())
 		}
 	}
 	prefetch.Prefixes(ranges)
-	for _, index := range overflowed[:overflowedCount] {
-		p, b := &probes[index], (*bucket)(ranges[index].Address)
-		if matches := b.matchTag(getTag(group[index].Hash)); matches != 0 {
-			p.selectCandidate(b, matches)
-			ranges[index].Address, ranges[index].Size = p.segment.getCell(p.candidate.getCell())
-			prefetch.Prefixes(ranges[index : index+1])
-		}
-	}
 }
 
 // prefetchLongValues requests what prefetchGroup leaves out, for the candidates

@@ -75,6 +75,36 @@ func TestGetBatchGrowsTheBufferOnlyForTheFirstLookup(t *testing.T) {
 	}
 }
 
+// The stages of a read advance in steps, so the batch size decides which of them take a partial one.
+func TestGetBatchAnswersEveryLookupAtEachBatchSize(t *testing.T) {
+	const maxBatchSize = 2*largeGroupSize + stepSize
+	s := newTestStore(t, MinMemoryLimit, 1)
+	var entries [maxBatchSize]*keyspace.Entry
+	for index := range entries {
+		entries[index] = &keyspace.Entry{Key: makeKey(index)}
+		if index%5 != 0 {
+			entries[index] = makeEntry(makeKey(index), keyspace.Version(1+index), 2*index)
+			putEntry(s, entries[index], PutDemanded)
+		}
+	}
+	buffer := make([]byte, 2*maxBatchSize*maxBatchSize)
+	for batchSize := 1; batchSize <= maxBatchSize; batchSize++ {
+		expected, lookups := entries[maxBatchSize-batchSize:], make([]Lookup, batchSize)
+		for index := range lookups {
+			lookups[index] = makeLookup(s, expected[index].Key)
+		}
+		if count, _ := s.GetBatch(lookups, buffer); count != batchSize {
+			t.Fatalf("count = %d, expected %d", count, batchSize)
+		}
+		for index, lookup := range lookups {
+			if entry := expected[index]; lookup.Kind != entry.Kind || lookup.Version != entry.Version || string(lookup.Value) != string(entry.Value) {
+				t.Fatalf("lookup %d of %d = kind %d, version %d, %d bytes; expected kind %d, version %d, %d bytes",
+					index, batchSize, lookup.Kind, lookup.Version, len(lookup.Value), entry.Kind, entry.Version, len(entry.Value))
+			}
+		}
+	}
+}
+
 func TestReadsAndOverwritesDoNotAllocate(t *testing.T) {
 	s := newTestStore(t, MinMemoryLimit, 1)
 	entry, buffer := makeEntry(makeKey(0), 1, 5000), make([]byte, 5000)
