@@ -26,6 +26,7 @@
 | [churn.md](decisions/churn.md) | Tombstones, existence filters that grow, and a logarithmic read counter |
 | [connection-loop.md](decisions/connection-loop.md) | Client connections as state machines on a loop |
 | [hit-path.md](decisions/hit-path.md) | The RESP epoll loop, gathered lookups and their roofline |
+| [read-roofline.md](decisions/read-roofline.md) | What the system calls alone cost a read, and prefetching in steps |
 | [traffic-by-family.md](decisions/traffic-by-family.md) | Sampling reads by family and hot keys, and the commands of Redis tools |
 | [large-values.md](decisions/large-values.md) | Copies, prefetches and buffers for values from 1 KiB to 1 MiB, and paired measurement on a busy machine |
 | [log.md](decisions/log.md) | One Raft group, its storage, elections and rejoin |
