@@ -20,6 +20,7 @@
 | [multi-core-warm-up.md](decisions/multi-core-warm-up.md) | Decoding chunks and answering other nodes outside the event loop |
 | [workers.md](decisions/workers.md) | Bulk work on several cores, and a store of segments that share one limit |
 | [transfer-copies.md](decisions/transfer-copies.md) | A transfer's roofline and serial copies, and taking work from slow donors |
+| [transfer-messages.md](decisions/transfer-messages.md) | The packets, handshakes and scans of a region's warm-up, and its gradual start |
 | [store.md](decisions/store.md) | Off-heap layout, lock-free reads and eviction |
 | [executable-pages.md](decisions/executable-pages.md) | The executable's share of a node's memory |
 | [kept-memory.md](decisions/kept-memory.md) | A restart that keeps the store in shared memory, against a snapshot that can be mapped |

@@ -114,6 +114,10 @@ func (s *partitionSet) InstallRecord(p *coverage.Partition, hash keyspace.Hash, 
 	s.Install(p, &o, s.getWorker(p).ahead.RegisterRecordFence(p, hash, index), store.PutSpeculative)
 }
 
+// copyPrefetchDistance is how many entries ahead installBatch loads the table of hot copies, which
+// other work evicts from the processor's caches between chunks.
+const copyPrefetchDistance = 8
+
 // installBatch installs entries that share the evidence in template. Those that have
 // a frequency are in demand, and may evict others.
 func (s *partitionSet) installBatch(p *coverage.Partition, batch *transfer.Batch, template fill.Observation, fences *fence.Set) {
@@ -122,6 +126,7 @@ func (s *partitionSet) installBatch(p *coverage.Partition, batch *transfer.Batch
 	}
 	o := template
 	for index := range batch.CountEntries() {
+		s.hotCopies.Prefetch(batch.GetHash(min(index+copyPrefetchDistance, batch.CountEntries()-1)))
 		var frequency wire.Frequency
 		o.Hash, frequency = batch.GetEntry(index, &o.Entry)
 		s.Install(p, &o, fences.GetFence(o.Hash), store.GetCopyMode(frequency))

@@ -54,6 +54,9 @@ func (b *Batch) Parse(data []byte, partition keyspace.Partition, partitionCount 
 // CountEntries returns the number of entries.
 func (b *Batch) CountEntries() int { return len(b.entries) }
 
+// GetHash returns the hash of the entry at index.
+func (b *Batch) GetHash(index int) keyspace.Hash { return b.entries[index].hash }
+
 // GetEntry sets entry to the one at index.
 func (b *Batch) GetEntry(index int, entry *keyspace.Entry) (keyspace.Hash, wire.Frequency) {
 	parsed := &b.entries[index]
