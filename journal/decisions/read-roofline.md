@@ -76,6 +76,16 @@ The store is a fifth of the node, so I expect 0-5% overall. Whole nodes, alterna
 | `MGET` of 200 | 2,824 (2,469-3,681) | 2,708 (2,442-3,835) |
 | `GET` at depth 32 | 1,201 (1,115-1,561) | 1,323 (1,141-1,652) |
 
+Three more runs of `read-cost --items 1000000 --repeats 3 --duration 1s`, with both builds in each, met a busier host. Their higher ratios to Valkey are mostly Valkey's loss, not this change's gain.
+
+| Medians | System calls only | Valkey | Before | With the steps |
+| --- | ---: | ---: | ---: | ---: |
+| `GET` at depth 32 | 3,263, 2,490, 3,725 | 718, 651, 1,073 | 1,276, 1,224, 1,462 | 1,462, 1,410, 1,749 |
+| `MGET` of 24 | 2,844, 1,851, 2,746 | 1,299, 688, 967 | 1,087, 952, 1,511 | 1,563, 945, 1,436 |
+| Unpipelined `GET` | 107, 101, 134 | 83.8, 78.9, 85.2 | 94.2, 67.6, 76.1 | 104, 76.5, 94.9 |
+
+The last row shows the noise: the steps cannot have gained 10-25% where the store is a few percent of the time.
+
 Finding a key's hash tag without branches (e4146fce, removed) took hash and slot from 26.7 to 23.4 ns for the base keys, and from 25.5 to 32.0 ns for keys without a tag.
 `io_uring` was not built. The entry, descriptor and polling code that it would skip is about 5% of the profile; the rest of the kernel's time is TCP.
 
