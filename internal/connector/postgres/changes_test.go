@@ -189,7 +189,7 @@ func TestMillionRowTransaction(t *testing.T) {
 		UPDATE products SET price = 0;
 		INSERT INTO products SELECT id, 1 FROM generate_series(101, %d) id;
 		UPDATE products SET price = 2 WHERE id <= 200`, rowCount))
-	f.waitUntilRecordCountReaches(rowCount)
+	f.waitWhileOriginAdvances(func() bool { return int(f.getCommittedIndex()) >= rowCount })
 	f.expectValue("price:{1}", "2.00")
 	f.expectValue("price:{200}", "2.00")
 	f.expectValue(fmt.Sprintf("price:{%d}", rowCount), "1.00")

@@ -77,7 +77,7 @@ func TestPartlyAppliedTransaction(t *testing.T) {
 			expected := f.execute("UPDATE pages SET body = repeat('x', 100000); SELECT body FROM pages WHERE id = 1")
 			f.startOrigin()
 			f.waitUntil("the origin has a session", func() bool { return f.connector.session.Load() != nil })
-			f.waitUntilRecordCountReaches(1)
+			f.waitWhileOriginAdvances(func() bool { return f.getCommittedIndex() > 0 })
 			f.stopOrigin()
 			expectedGapCount := 0.0
 			if isRestored {
@@ -87,7 +87,10 @@ func TestPartlyAppliedTransaction(t *testing.T) {
 			if f.startOrigin(); isRestored {
 				f.confirmHistory(f.server)
 			} else {
-				f.waitUntilRecordCountReaches(1000)
+				f.waitWhileOriginAdvances(func() bool {
+					progress, err := f.backend.AwaitProgress()
+					return err == nil && len(progress.LaggingFamilies) == 0
+				})
 			}
 			f.expectValue("body:1", expected)
 			f.expectGapCount(expectedGapCount)

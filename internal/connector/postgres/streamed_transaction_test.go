@@ -25,14 +25,14 @@ func (f *testFleet) waitUntilDecoded(rowCount int) {
 	f.waitUntil(fmt.Sprint(rowCount, " rows are decoded"), func() bool { return testutil.ToFloat64(f.connector.metrics.decodedRows) >= float64(rowCount) })
 }
 
-// waitUntilRecordCountReaches fails only if the origin decodes no row and commits no record within the timeout of waitUntil.
-func (f *testFleet) waitUntilRecordCountReaches(expected int) {
+// waitWhileOriginAdvances returns once isDone holds. It fails only if the origin decodes no row and commits no record within the timeout of waitUntil.
+func (f *testFleet) waitWhileOriginAdvances(isDone func() bool) {
 	f.Helper()
 	getProgress := func() float64 {
 		return testutil.ToFloat64(f.connector.metrics.decodedRows) + float64(f.getCommittedIndex())
 	}
-	for previous := getProgress(); f.getCommittedIndex() < keyspace.Index(expected); previous = getProgress() {
-		f.waitUntil("the origin decodes a row or commits a record", func() bool { return getProgress() != previous })
+	for previous := getProgress(); !isDone(); previous = getProgress() {
+		f.waitUntil("the origin decodes a row or commits a record", func() bool { return getProgress() != previous || isDone() })
 	}
 }
 

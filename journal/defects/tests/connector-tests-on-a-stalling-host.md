@@ -43,4 +43,6 @@ All 180 mutants of this package's tests are still caught. `expectProgressFor` an
 
 **Weaker:** a single marker that is late for another reason no longer fails a test, because that is what a stall looks like. Behind a link of 250 ms, markers must be timely for some 2 s instead of the first 2 s.
 
-**Not raised:** the timeouts that end a session or a transaction, of which the shortest are 3 s. The tests thus outlast a stall of 3 s, and not every longer one.
+**Not raised:** the timeouts that end a session or a transaction, of which the shortest are 3 s. The tests thus outlast a stall of under 3 s, and not every longer one.
+`TestConditionsSeeSQLAndTheEarlierWritesOfTheirGroup` had an unknown write in 1 of 10 stalled runs. Its transaction waits for a marker under the server's idle timeout of 3 s.
+Under the race detector with stalls, 3 tests failed, all when the executable got no CPU for 113 s.
