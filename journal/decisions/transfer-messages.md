@@ -91,6 +91,18 @@ The table has the share of the capacity that was used, from single runs with val
 The size of the data changes a result as much as most variants do, and donors share the controller, so none was kept. Only the longer queue gained clearly. It also lengthened the queue's 90th percentile
 from 27 to 34 ms at 55 MB/s, where a resident read times out after 25 ms, and `TestTransferYieldsOnlyToTheNodesOwnDelay` rejects it.
 
+## On 66 machines
+
+One restart each, on hosts that withheld 14% and 15% of the recipients' time. 216eae48 has the larger chunks and the gradual start, but not the order of turns or the prefetch.
+
+| Commit | Warm: first, half, 90%, last, s | Recipients: process, kernel, idle, % | Packets in per MB, three recipients |
+| --- | --- | --- | --- |
+| 8990905d | 39, 49, 63, 64 | 35, 37, 14 | 26, 26, 26 |
+| 216eae48 | 40, 47, 56, 64 | 33, 35, 18 | 25, 27, 24 |
+
+The median's gain is within the difference between runs, and the saved time went to idling. Incoming packets per MB hardly fell, while those that the recipients sent with data halved.
+These nodes have 186 partitions and ran faster than those at full size, so their chunks were probably larger before too. **The pacing's idle time is what remains to be taken.**
+
 ## Not built
 
 | Idea | Objection |
