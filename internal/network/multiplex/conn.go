@@ -40,7 +40,6 @@ type Conn struct {
 	writeErr error
 	// retriedAt is when getUnsentBytes last tried to send unsent.
 	retriedAt time.Time
-	ackDelay  rawsocket.AckDelay
 }
 
 // NewConn takes over socket.
@@ -116,7 +115,6 @@ func (c *Conn) Read(destination []byte) (int, error) {
 		return 0, io.EOF
 	case errno == 0:
 		c.isReadable = size == len(destination) || c.hasHungUp
-		c.ackDelay.RecordRead()
 		return size, nil
 	case errno == unix.EAGAIN:
 		c.isReadable, c.hasHungUp = false, false
@@ -135,7 +133,6 @@ func (c *Conn) Write(data []byte) (int, error) {
 	rest := data
 	if len(c.unsent) == 0 && c.writeErr == nil {
 		rest = c.sendLocked(data)
-		c.ackDelay.RecordWrite(c.descriptor)
 	}
 	if c.writeErr != nil {
 		return 0, c.writeErr
