@@ -142,6 +142,12 @@ func isAnySession(*session) bool { return true }
 func (d *Database) endSessions(isSelected func(*session) bool) {
 	d.notifyStream()
 	d.sessions = slices.DeleteFunc(d.sessions, isSelected)
+	// A killed origin does not unlock its rows.
+	for _, t := range d.tables {
+		maps.DeleteFunc(t.locks, func(_ string, holder *Transaction) bool {
+			return holder.lockOwner != nil && !slices.Contains(d.sessions, holder.lockOwner)
+		})
+	}
 }
 
 // BeginOutage ends the sessions, and refuses new ones until end is called.

@@ -166,7 +166,7 @@ func (s *session) sendStatement(writes []*cdc.Write) error {
 	}()
 	if first := writes[0]; first.Condition != nil {
 		var state *origin.Write
-		if err := s.runStatement(func(d *Database) { state, unlockRow = d.lockRow(string(first.Key)) }); err != nil {
+		if err := s.runStatement(func(d *Database) { state, unlockRow = d.lockRow(s, string(first.Key)) }); err != nil {
 			return err
 		}
 		if state == nil {

@@ -22,6 +22,8 @@ type Transaction struct {
 	committedAt      cdc.Sequence
 	// message is nil unless the transaction is a session's.
 	message *sessionMessage
+	// lockOwner is nil unless the transaction only holds a lock of lockRow.
+	lockOwner *session
 }
 
 type rowChange struct {
@@ -78,9 +80,9 @@ func (t *Transaction) setLocked(key string, value []byte) error {
 	return nil
 }
 
-// lockRow returns the state of key, which nothing changes until the first call of unlock, or nil if the row is locked. Both need the mutex.
-func (d *Database) lockRow(key string) (state *origin.Write, unlock func()) {
-	target, holder := d.getTable(key), new(Transaction)
+// lockRow returns the state of key, which nothing changes until the first call of unlock or the end of owner, or nil if the row is locked. Both need the mutex.
+func (d *Database) lockRow(owner *session, key string) (state *origin.Write, unlock func()) {
+	target, holder := d.getTable(key), &Transaction{lockOwner: owner}
 	if target.locks[key] == nil {
 		target.locks[key], state = holder, &origin.Write{Value: target.rows[key], IsDelete: target.rows[key] == nil}
 	}
