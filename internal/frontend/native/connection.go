@@ -39,6 +39,7 @@ const (
 type connection struct {
 	server       *Server
 	stream       multiplex.Stream
+	submitter    frontend.Submitter
 	grant        *auth.Grant
 	shutdown     context.Context
 	stopWatching func() bool
