@@ -47,11 +47,6 @@ type LoopHost interface {
 	AttachLoop(index int, requestRound func()) Worker
 }
 
-// Submitter starts requests as Node.Submit does. A stream that implements it gathers them with those of its loop's other streams.
-type Submitter interface {
-	Submit(requests ...*Request)
-}
-
 // Worker is a LoopHost for one loop's goroutine.
 type Worker interface {
 	// Submit is Node.Submit.

@@ -39,7 +39,6 @@ const (
 type connection struct {
 	server       *Server
 	stream       multiplex.Stream
-	submitter    frontend.Submitter
 	grant        *auth.Grant
 	shutdown     context.Context
 	stopWatching func() bool

@@ -178,7 +178,7 @@ func (in *input) submit() {
 		return
 	}
 	in.output.beginSubmit(in.submissions)
-	in.submitter.Submit(in.submissions...)
+	in.server.node.Submit(in.submissions...)
 	clear(in.submissions)
 	in.submissions = in.submissions[:0]
 }

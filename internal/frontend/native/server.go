@@ -92,10 +92,6 @@ func NewServer(node frontend.Node, bufferLimit *frontend.BufferLimit, logger *sl
 func (s *Server) Adopt(ctx context.Context, stream multiplex.Stream, grant *auth.Grant, version int) multiplex.Handler {
 	c := &connection{server: s, stream: stream, grant: grant, shutdown: ctx, stopWatching: context.AfterFunc(ctx, stream.Wake), progressAt: s.GetTime(), session: new(frontend.Session)}
 	c.readMemory.BufferLimit, c.writeMemory.BufferLimit, c.idleMemory.BufferLimit = s.bufferLimit, s.bufferLimit.ForWrites(), s.bufferLimit.ForConnections()
-	c.submitter = s.node
-	if submitter, isSubmitter := stream.(frontend.Submitter); isSubmitter {
-		c.submitter = submitter
-	}
 	c.output = output{stream: stream, memory: &c.readMemory, version: Version(version), getTime: s.GetTime, senders: &s.senders}
 	return c
 }

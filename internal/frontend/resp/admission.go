@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/quota"
 	"example.com/lodestar/internal/network/multiplex"
 	"example.com/lodestar/internal/network/transport"
@@ -95,21 +94,13 @@ func (c *connection) detachStream() multiplex.Stream {
 	c.slot.MarkBusy()
 	c.slot.connection.Store(nil)
 	c.server.port.Table.MakeRoom(nativeGrowthBytes)
-	return slotStream{c.stream, c.slot.Slot, c.loop}
+	return slotStream{c.stream, c.slot.Slot}
 }
 
 // slotStream holds a slot until it is closed.
 type slotStream struct {
 	multiplex.Stream
 	slot *quota.Slot
-	loop *loop
-}
-
-// Submit implements frontend.Submitter. The requests share the loop's next Submit.
-func (s slotStream) Submit(requests ...*frontend.Request) {
-	if s.loop.requests = append(s.loop.requests, requests...); len(s.loop.requests) >= maxSubmitCount {
-		s.loop.submitRequests()
-	}
 }
 
 func (s slotStream) Close() {
