@@ -11,7 +11,7 @@ import (
 
 const (
 	// prefetchCount requests are prefetched together.
-	prefetchCount = 8
+	prefetchCount = 32
 	// requestStateBytes covers a request and the state that its server keeps behind it.
 	requestStateBytes = 352
 	// Past prefetchedValueBytes, the processor prefetches a value by itself.

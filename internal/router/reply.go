@@ -23,7 +23,7 @@ type replyState struct {
 	// refusals has an outcome for each refusalDepth.
 	refusals     []*Outcome
 	refusalDepth int
-	prefetched   [8]*Operation
+	prefetched   [32]*Operation
 	// recipients has the dispatchers to which this turn has forwarded results.
 	recipients dispatcherSet
 }
