@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"testing"
@@ -57,6 +58,30 @@ func TestRevertOnAStandbyReachesTheActiveReplica(t *testing.T) {
 	var symptom error
 	if column := second.connector.mappings.Load().families[0].ValueColumn; column != priceTable.ValueColumn {
 		symptom = fmt.Errorf("the value column is %s, expected %s", column, priceTable.ValueColumn)
+	}
+	knownissue.ExpectFailure(t, symptom)
+}
+
+// The second replica's file has missed the later edit, but its start gives the earlier one a later revision.
+func TestReplicaThatReadsAnEarlierEditLateKeepsTheLaterOne(t *testing.T) {
+	f := newFleet(t, productsSchema)
+	first, second := f.startReplicas()
+	f.waitUntilSettingsAreReplicated(first, second)
+	second.stop()
+	earlier, later := f.buildNameConfig(), f.buildNameConfig()
+	later.Tables[0].ValueColumn = "id"
+	f.requireNoError(first.Reload(t.Context(), earlier))
+	f.requireNoError(first.Reload(t.Context(), later))
+	f.config = earlier
+	second = f.waitUntilEligible(f.startReplica(1))
+	f.waitUntilSettingsAreReplicated(first, second)
+	first.stop()
+	f.waitUntilActive(second)
+	var symptom error
+	if column := second.connector.mappings.Load().families[0].ValueColumn; column == "name" {
+		symptom = errors.New("the value column is name, expected id")
+	} else if column != "id" {
+		t.Fatalf("the value column is %s, expected that of an edit", column)
 	}
 	knownissue.ExpectFailure(t, symptom)
 }
