@@ -46,3 +46,17 @@ All 180 mutants of this package's tests are still caught. `expectProgressFor` an
 **Not raised:** the timeouts that end a session or a transaction, of which the shortest are 3 s. The tests thus outlast a stall of under 3 s, and not every longer one.
 `TestConditionsSeeSQLAndTheEarlierWritesOfTheirGroup` had an unknown write in 1 of 10 stalled runs. Its transaction waits for a marker under the server's idle timeout of 3 s.
 Under the race detector with stalls, 3 tests failed, all when the executable got no CPU for 113 s.
+
+## Review
+
+A model that did not write 20181b5c, 6db5ef4d, c35f986c and cdaa51ac read them, and accepts them. It did not repeat the stalled runs or the mutants.
+
+- **Production is unchanged.** With 0, `raiseTimeout` returns its argument. `awaitProgress` repeats a marker only if that has taken 2 s while the whole call has taken less, which cannot happen.
+- **The tests are as strict about values, versions and refusals.** Each expected refusal that changed has the timeouts of production. The tests that one family delays no other hold their lock or backlog throughout, so a wait for it still fails.
+  The paced TOAST test failed in 5 of 5 runs with its defect put back.
+- **They are weaker about time, also in these ways:**
+  - A read at the origin, a write or a reload that takes up to 30 s passes, so a regression that adds a bounded delay does too.
+  - With the raised timeout, any error of a marker that has taken 2 s is retried, and not only `ErrBehind`.
+  - No test of the package runs with the `statement_timeout` of 1.5 s for reads or 2 s for writes, so none would notice its removal.
+  - `TestRejectedWriteFailsAlone` would pass if a rejected write only sometimes had another refused, and `TestAttachedStandbyThatFlushesNothingStopsProgress` if the healthy standby counted as missing for a while.
+  - `TestMillionRowTransaction` and `TestPartlyAppliedTransaction` no longer bound a transaction's total time.
