@@ -231,6 +231,7 @@
 | [rolling-restart-dropped-an-edit.md](defects/origin/rolling-restart-dropped-an-edit.md) | A rolling restart dropped an edit of the mappings |
 | [create-log-undid-a-reload.md](defects/origin/create-log-undid-a-reload.md) | create-log brought back the mappings from before a reload |
 | [create-log-trusted-silent-nodes.md](defects/origin/create-log-trusted-silent-nodes.md) | create-log accepted an outdated store while the nodes were down |
+| [restore-backup-accepted-a-standby.md](defects/origin/restore-backup-accepted-a-standby.md) | The advice to add `--restore-backup` lost a write that only the active replica had |
 | [create-log-ignored-restarted-nodes.md](defects/origin/create-log-ignored-restarted-nodes.md) | create-log accepted an outdated store once the nodes had restarted |
 | [takeover-undid-a-reload.md](defects/origin/takeover-undid-a-reload.md) | A takeover brought back the mappings from before a reload |
 | [versions-after-a-fast-clock.md](defects/origin/versions-after-a-fast-clock.md) | Versions fell after two runs of create-log within the clocks' skew |

@@ -25,7 +25,7 @@ type createLogCommand struct {
 	Output           string `placeholder:"DIR" help:"Create log-0, log-1 and so on in this directory, instead of on the running processes. With --dir or --origin-dir, the default is data beside the config file."`
 	Budget           *int   `placeholder:"N" help:"The fleet's budget, as for lodestar budget. It is required, because the origin's directory may be lost or an old copy."`
 	AcceptStandby    bool   `help:"With the simulated origin, accept a replica that may not have been active last, because another's directory is lost. The writes that it lacks are lost too."`
-	RestoreBackup    bool   `help:"With the simulated origin, accept a store that is a copy, or that no running cache node shows to be current. The writes that it lacks are lost. It implies --accept-standby."`
+	RestoreBackup    bool   `help:"With the simulated origin, accept a store that is a copy, or that no running cache node shows to be current. The writes that it lacks are lost."`
 	AdoptSlot        bool   `help:"With PostgreSQL, state that the origin's directory, which is empty or a backup, replaces that of the fleet that owns the replication slot."`
 }
 
@@ -67,7 +67,7 @@ func (c *createLogCommand) Run(ctx context.Context) error {
 }
 
 func (c *createLogCommand) buildReplacement() provision.Replacement {
-	return provision.Replacement{FleetBudget: *c.Budget, IsAdopting: c.AdoptSlot, AcceptsStandby: c.AcceptStandby || c.RestoreBackup, RestoresBackup: c.RestoreBackup}
+	return provision.Replacement{FleetBudget: *c.Budget, IsAdopting: c.AdoptSlot, AcceptsStandby: c.AcceptStandby, RestoresBackup: c.RestoreBackup}
 }
 
 // fetchLocalNodeHeads asks the cache nodes of a local fleet that still run. No other fleet lists its nodes outside the log.

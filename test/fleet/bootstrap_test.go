@@ -223,6 +223,7 @@ func TestCreateLogContinuesFromTheLastActiveReplica(t *testing.T) {
 	f.runCommand("promote-origin", "origin-2")
 	f.loseVolumes(f.selectMachines("log", "origin-2")...)
 	f.startCommand("create-log", "--budget=800").expectExit("--accept-standby")
+	f.startCommand("create-log", "--budget=800", "--restore-backup").expectExit("add --accept-standby")
 	f.runCommand("create-log", "--budget=800", "--accept-standby")
 	f.waitUntilReady()
 	f.expectValue("a", "after the failover")

@@ -60,5 +60,6 @@ func TestCreateLogRefusesTheDirectoryOfAStandby(t *testing.T) {
 	up.stopWithSignal(syscall.SIGINT, "")
 	arguments := []string{"create-log", "--dir", f.directory, "--budget=9000", "--origin-dir", f.processes["origin-1"].DataDir, "--output", t.TempDir()}
 	startLodestar(t, arguments...).expectExit("was a standby")
+	startLodestar(t, append(arguments, "--restore-backup")...).expectExit("was a standby")
 	runLodestar(t, append(arguments, "--accept-standby")...)
 }
