@@ -161,8 +161,9 @@ func TestRecipientOfManyDonors(t *testing.T) {
 	if maxCount := widePartitionCount / 2; len(earlyDonors) > maxCount {
 		t.Errorf("%d donors got a request in the first %v, expected at most %d", len(earlyDonors), startDuration, maxCount)
 	}
-	if maxCount := widePartitionCount * 3 / 2; readyLinkCount > maxCount {
-		t.Errorf("the recipient had %d links when it was ready, expected at most %d", readyLinkCount, maxCount)
+	// A miss that had to dial an owner could reach the origin first.
+	if ownerCount := 2 * widePartitionCount; readyLinkCount != ownerCount {
+		t.Errorf("the recipient had %d links when it was ready, expected one to each of the %d other owners", readyLinkCount, ownerCount)
 	}
 }
 

@@ -91,7 +91,7 @@ func (n *Node) handlePlacement(message *wire.Placement) {
 	n.writes.origin.SetMinBatchInterval(time.Duration(len(next.Nodes)) * writeIntervalPerNode)
 	m.connectNodes(previous, next.Nodes)
 	m.owners = routing.NewOwners(next, region.Name, m.peers)
-	n.warmer.dialFirstDonors()
+	n.warmer.dialDonors()
 	n.followPlacement()
 	if n.isDraining {
 		n.sendHeartbeat() // With the epoch that lists the node as dead, it shortens the name's lease.

@@ -105,16 +105,15 @@ func (w *warmer) ListOwners(partition keyspace.Partition) iter.Seq[transfer.Owne
 	}
 }
 
-// dialFirstDonors dials one live owner of each assigned partition that is not warm, to be its first donor and answer its misses.
-// The other owners wait for the queue of dials, a fill or a transfer, because a region's nodes may all be starting.
-func (w *warmer) dialFirstDonors() {
+// dialDonors dials the live owners of each assigned partition that is not warm. They answer its misses, which cannot wait for a handshake.
+// A warm node leaves its peers to the queue of dials, because a region's nodes may all be starting.
+func (w *warmer) dialDonors() {
 	m := w.membership
 	for index := range w.partitions.byID {
 		if p := &w.partitions.byID[index]; m.isAssigned(index) && !p.IsWarm {
 			for region, owner := range m.listOtherOwners(p.ID) {
 				if m.GetPlacement().Nodes[region.Owners[index]].IsAlive {
 					owner.Link.DialNow()
-					break
 				}
 			}
 		}

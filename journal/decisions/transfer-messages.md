@@ -55,12 +55,14 @@ Chunks over 256 KiB would save a quarter more, but each holds a donor's replies 
 | --- | ---: | ---: |
 | A recipient starts with 4 donors of other regions, and adds 20 a second: donors in the first 500 ms | 64 | 14 |
 | Its requests in that time, at 40 MB/s, with the other changes | 319 | 113 |
-| It dials one owner of each partition at once, not both: links when it is ready | 64 | 41 |
 | A warm node leaves returning owners to the queue of dials: dials in 200 ms, for 32 partitions | 33 | At most 8 |
 | A hot tier's scan is charged as a full chunk: time between empty ones at 256 KiB/s | 0.5 ms | At least 15 ms |
 
 A scan of the hottest tier reads 4,096 buckets for about 31 kB, so a donor could be busy at 2 MB/s, and lowering its rate hardly relieved it. The charge has a price where `cache.transfer_rate` is the limit:
-by arithmetic, a partition of 60 MB is charged about a tenth more. A miss or a cold report still dials every owner at once.
+by arithmetic, a partition of 60 MB is charged about a tenth more.
+
+**Removed:** d82ba801 also dialed only one owner of each partition at once, which left a ready node with 41 links instead of 64. A tester paused that owner, with regions 200 ms apart. In 4 of 4 runs the node then read
+the origin 1 to 8 times for keys that the other owner held, because the handshake outlasted a miss's wait. A cold node dials both again, and `TestRecipientOfManyDonors` requires that.
 
 Mistake: at first a transfer got a second donor only after its hottest pass, which a first donor that only refused kept from ending. `TestRecipientLeavesFirstDonorsThatOnlyRefuse` showed it.
 
