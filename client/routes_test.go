@@ -126,3 +126,18 @@ func TestLargeRegionFailsOverToTheRemoteOwner(t *testing.T) {
 		})
 	}
 }
+
+// A substitute would forward the read to the same owner, and wait for it again.
+func TestReadOfAStalledOwnersKeyGoesToTheRemoteOwner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startFleet(t, 2, 4)
+		key, client := fleet.putKey("price", fleet.nodes[1], "1"), fleet.connectClient(Options{})
+		fleet.nodes[1].isPaused.Store(true)
+		// The first read detects the stall.
+		for index := range 2 {
+			if result, err := client.Get(t.Context(), key); err != nil || !strings.HasPrefix(result.Node, "r1") {
+				t.Errorf("Get %d = %+v, %v, expected an answer from r1", index, result, err)
+			}
+		}
+	})
+}

@@ -387,6 +387,7 @@
 | [region-without-nodes.md](defects/routing/region-without-nodes.md) | A Go client could not start in a region without nodes |
 | [router-reused-address.md](defects/routing/router-reused-address.md) | The router took any process at a node's address for it |
 | [shared-read-outlasts-unready-shard.md](defects/routing/shared-read-outlasts-unready-shard.md) | A shared read outlasted the bound of a restarting shard |
+| [substitute-waited-for-a-stalled-owner.md](defects/routing/substitute-waited-for-a-stalled-owner.md) | A read went to a node that waited for the same stalled owner |
 | [unready-gateway-keeps-client.md](defects/routing/unready-gateway-keeps-client.md) | A client stayed on an unready gateway |
 
 ### Protocols and stock clients

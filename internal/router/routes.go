@@ -76,16 +76,17 @@ func (t *routeTable) selectChannel(operation *Operation, level health, excluded 
 		if owner := t.selectStallingOwner(operation.slot, excluded); owner != nil {
 			return owner
 		}
-		// Another local node would have to detect each of the owner's stalls by itself.
-		local := t.owners.GetLocal(t.owners.GetPartition(operation.slot))
-		isUrgent = isUrgent || local != nil && local.keepsStalling
 	}
-	localChannels := t.localChannels[level]
-	usesLocalNodes := !isUrgent && 2*len(localChannels) >= len(t.localChannels[healthUnusable])
 	owner := t.findLocalOwner(operation.slot, level, excluded)
 	if owner != nil {
 		return t.avoidOutlier(t.avoidWarmingOwner(owner, operation.slot, excluded), operation, excluded)
 	}
+	// Another local node would have to detect each of the owner's stalls by itself.
+	if local := t.owners.GetLocal(t.owners.GetPartition(operation.slot)); local != nil && operation.isRead() {
+		isUrgent = isUrgent || local.isStalled || local.keepsStalling
+	}
+	localChannels := t.localChannels[level]
+	usesLocalNodes := !isUrgent && 2*len(localChannels) >= len(t.localChannels[healthUnusable])
 	// The slot selects the substitute, so that one node holds a key's fill and copy.
 	index := uint(operation.slot)
 	substitute := selectByIndex(localChannels, index, excluded)
