@@ -86,6 +86,7 @@
 | [where-the-time-goes.md](decisions/where-the-time-goes.md) | The phases of a region's restart on separate machines, against the hardware's limit |
 | [full-size.md](decisions/full-size.md) | 400 machines behind gateways, and 384 in shards |
 | [gateway-width.md](decisions/gateway-width.md) | Why gateways collapsed in front of 133 nodes |
+| [second-full-size-table.md](decisions/second-full-size-table.md) | Where the time goes after fewer packets and larger chunks, and what stands in the way |
 | [gateway-packets.md](decisions/gateway-packets.md) | The packets of a gateway in front of 133 nodes, and which can go |
 | [forwarding.md](decisions/forwarding.md) | Forwarded reads, when to hold a batch, hot copies, and the Go client's CPU time |
 | [load-per-core.md](decisions/load-per-core.md) | The highest load that survives a cold restart, and raw system calls |

@@ -7,12 +7,15 @@
 
 ## Full runs
 
-Each is from a fresh clone with `CI=true`, on 32 cores.
+Each is from a fresh clone with `CI=true`, on 32 cores unless it says otherwise.
 
 | Commit | Other load | Result |
 | --- | --- | --- |
 | 66419ea5 | A load average of about 200 | Failed after 1,789 s, in four stages; see below |
 | 3ac1e8a2 | The machine's host took 13 to 21 of the 32 cores | `fleet` and `model` failed. Stopped after 22 minutes, with eight stages unfinished |
+| 8990905d | None | Passed in 1,337 s |
+| 8990905d | Another machine, on which most stages took 1.3 to 2.6 times as long | Failed after 2,161 s: [five tests of the connector](../defects/tests/connector-tests-on-a-stalling-host.md) |
+| 8990905d, 8 cores | A load average of up to 100 | 13 stages passed. The checkout was then changed under it by mistake, so its later stages do not count, and it was stopped. |
 
 At 66419ea5:
 
@@ -25,6 +28,9 @@ At 66419ea5:
 At 3ac1e8a2, 16 scenarios missed targets of readiness or service, and one schedule of the model failed. The two reports that were read had no violated promise, and 13 and 21 stolen cores.
 Separate cores thus do not separate stages: all share what the host grants. The stages that judge real processes now use at most two workers, while the others stay idle.
 That lowers the demand, and is no proof against such a host. Running a stage again after stolen time was rejected, because it would also hide intermittent faults.
+
+At 616c25df, `plain` and `mutants` failed on one seed of the simulation, for [a fault of its database](../defects/tests/simulated-row-lock-outlived-its-session.md). At b6d6ffa3, another seed showed [a slow failover](../defects/routing/substitute-waited-for-a-stalled-owner.md).
+Both are deterministic, but any change of a schedule draws new cases, so the simulation must run after each change of a node or a router.
 
 Single stages also passed beside that load, on seven shared cores: `fleet`, `race` and `plain` at 17f8f019, and `compatibility`, `clients` and `model` at b1349c36.
 

@@ -5,7 +5,7 @@
 At full size the gateways' machines run out of CPU time, half of it for packets ([the table](where-the-time-goes.md#why-reads-are-late)). One machine cannot show that, because a packet on loopback is nearly free.
 With the real fan-out and the real load of one gateway, which packets and system calls does it pay for, and which can go?
 The smallest fleet that answers it has three gateways of four cores, 133 nodes as processes on four machines, and the origin 60 ms away.
-The main job then runs at full size again, to show what the changes gain there.
+The main job then runs [at full size again](second-full-size-table.md), to show what the changes gain there, and at a sixth of it, to alternate the builds.
 
 ## What a gateway pays for
 
@@ -49,7 +49,11 @@ The fresh share follows the withheld time as much as the change, and the packets
 | Bare ACKs from them | 0.90 to 0.97 | 0.84 to 0.85 | 0.56 to 0.67 |
 | Bare ACKs to them | 0.73 to 0.89 | 0.54 to 0.80 | 0.48 to 0.66 |
 
-**Kept:** the first two, e494174c. **Removed:** polling, whose gain of 7% of the process's time is within the noise, and which adds to each page's latency; and longer rounds, which replace packets to nodes by ACKs to clients, because more replies then take over 40 ms.
+**Kept:** the status, and the ACKs in the Go client. e494174c also delayed them in servers, for about 0.1 packets per call. A tester showed that a client with Nagle's algorithm then waits 40 ms longer for a request in two writes, so 4ee1e63e removed that half.
+The kept changes save about 0.3 to 0.6 of 4.4 packets per call; they were not measured again without it.
+
+**Removed:** the shared turn, 5a20c9c1, with which the gateways of `reference-load` took 12.0, 12.4 and 12.5 cores, against 11.4, 12.1 and 12.3; prefetching a gateway's state in steps of 8, d3d3dd1d,
+with which four cores answered 1,735, 1,655 and 1,602 thousand keys/s, against 1,574, 1,603 and 1,641, and eight cores no more than before; polling, whose gain of 7% of the process's time is within the noise, and which adds to each page's latency; and longer rounds, which replace packets to nodes by ACKs to clients, because more replies then take over 40 ms.
 Huge pages saved 6%, which is within it too. The process cannot ask for them without losing the bound on its resident memory, so that stays the kernel's setting.
 
 Designs that change who talks to whom were compared by these counts, and not built:

@@ -102,7 +102,7 @@ One restart each, on hosts that withheld 14% and 15% of the recipients' time. 21
 | 8990905d | 39, 49, 63, 64 | 35, 37, 14 | 26, 26, 26 |
 | 216eae48 | 40, 47, 56, 64 | 33, 35, 18 | 25, 27, 24 |
 
-The median's gain is within the difference between runs, and the saved time went to idling. Incoming packets per MB hardly fell, while those that the recipients sent with data halved.
+[Two more pairs](second-full-size-table.md#a-sixth-of-the-size) followed. The median's gain is within the difference between runs, and the saved time went to idling. Incoming packets per MB hardly fell, while those that the recipients sent with data halved.
 These nodes have 186 partitions and ran faster than those at full size, so their chunks were probably larger before too. **The pacing's idle time is what remains to be taken.**
 
 ## Not built
