@@ -63,6 +63,7 @@ by arithmetic, a partition of 60 MB is charged about a tenth more.
 
 **Removed:** d82ba801 also dialed only one owner of each partition at once, which left a ready node with 41 links instead of 64. A tester paused that owner, with regions 200 ms apart. In 4 of 4 runs the node then read
 the origin 1 to 8 times for keys that the other owner held, because the handshake outlasted a miss's wait. A cold node dials both again, and `TestRecipientOfManyDonors` requires that.
+A second tester then saw no origin read from one restarted node in 3 runs. With its whole region restarting, 6 of 8 runs had one to three, and 5 of 8 with 8990905d; that is a known issue.
 
 Mistake: at first a transfer got a second donor only after its hottest pass, which a first donor that only refused kept from ending. `TestRecipientLeavesFirstDonorsThatOnlyRefuse` showed it.
 
