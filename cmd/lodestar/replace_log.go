@@ -24,7 +24,7 @@ func (c *replaceLogCommand) replaceReplica(ctx context.Context, operator *operat
 	if err != nil {
 		return err
 	}
-	fmt.Printf("%s at %s is a voter and has caught up.\n", c.Replica, operator.RPCAddresses[c.Replica])
+	fmt.Printf("%s at %s has joined the log and caught up.\n", c.Replica, operator.RPCAddresses[c.Replica])
 	if len(unreachableNames) > 0 {
 		fmt.Printf("Unreachable, and not notified: %s. Give them the config file, and restart them or repeat this command.\n", strings.Join(unreachableNames, ", "))
 	}

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -34,6 +36,17 @@ func (p reportPath) Validate() error {
 		return fmt.Errorf("cannot write to %s: %w", path, err)
 	}
 	return nil
+}
+
+// AfterApply is called by the flag parser. It empties an earlier report, which a run without a result would leave as its own.
+func (p reportPath) AfterApply() error {
+	file, err := os.OpenFile(string(p), os.O_WRONLY|os.O_TRUNC, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("--report: %w", err)
+	}
+	return file.Close()
 }
 
 func (f reportFlags) writeReportFile(result *scoring.Report) error {

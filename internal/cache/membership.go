@@ -48,6 +48,11 @@ type membership struct {
 // GetPlacement returns the latest map that assigns this node's region, or nil. It may run outside the turns.
 func (m *membership) GetPlacement() *placement.Map { return m.placement.Load() }
 
+// hasMapOf reports whether the node's map is from the given log. After a change of log, it serves by the former one's until its region is assigned.
+func (m *membership) hasMapOf(logID keyspace.LogID) bool {
+	return m.region != nil && m.mapLogID == logID
+}
+
 // getOwner returns the owner of a partition in region, or nil if that is this node or none.
 func (m *membership) getOwner(region *placement.Region, id keyspace.Partition) *fill.Peer {
 	return m.owners.GetInRegion(region, id)

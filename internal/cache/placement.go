@@ -31,7 +31,7 @@ func (n *Node) sendHeartbeat() {
 	m := n.membership
 	heartbeat := wire.Heartbeat{Member: n.options.Member, IsLeaving: m.onLeft != nil, IsStopping: n.isDraining, Lock: n.options.DirectoryLock}
 	heartbeat.AliveEpoch, heartbeat.EarlierLeases = n.lease.GetAliveEpoch(n.log.GetID()), n.lease.SampleEarlierLeases(n.log.GetID())
-	hasMap := m.region != nil && m.mapLogID == n.log.GetID()
+	hasMap := m.hasMapOf(n.log.GetID())
 	if hasMap {
 		heartbeat.MapEpoch = n.GetPlacement().Epoch
 		for index := range n.partitions.byID {
@@ -70,7 +70,7 @@ func (n *Node) handlePlacement(message *wire.Placement) {
 		n.options.OnFatal(fmt.Errorf("this node is configured for %v, and its log replicas serve %v", n.options.Shard, next.Shard))
 		return
 	}
-	if m.region != nil && message.LogID == m.mapLogID && next.Epoch <= n.GetPlacement().Epoch {
+	if m.hasMapOf(message.LogID) && next.Epoch <= n.GetPlacement().Epoch {
 		return
 	}
 	n.lease.ObserveMap(message.LogID, next)

@@ -15,7 +15,7 @@ func (w *warmer) ListPartitions() (followed []keyspace.Partition, isReady bool) 
 			return nil, false // It is being restored, or after a gap the next head makes the node follow it again.
 		}
 	}
-	return followed, w.checkReady() == nil
+	return followed, w.checkReady() == nil && w.membership.hasMapOf(w.log.GetID())
 }
 
 func (w *warmer) InstallRows(partition keyspace.Partition, entries []byte, evidence wire.Evidence, fences *fence.Set) error {

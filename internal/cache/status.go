@@ -41,7 +41,12 @@ func (n *Node) GetStatus(needsPlacement bool) status.Process {
 	}
 	process := status.NewProcess(pki.RoleCache, n.CheckReady(), n.isDraining || n.membership.onLeft != nil)
 	process.Identity = n.GetIdentity()
-	if process.Cache = section; process.State == status.StateReady && remainingPartitions > 0 {
+	process.Cache = section
+	switch {
+	case process.State != status.StateReady:
+	case !n.membership.hasMapOf(n.log.GetID()):
+		process.State, process.Reason = status.StateWarming, "the new log has not assigned this region's partitions yet"
+	case remainingPartitions > 0:
 		process.State = status.StateWarming
 	}
 	if needsPlacement {

@@ -14,7 +14,7 @@ const maxListedGateways = 4096
 
 // gatewayList is soft state from which the status, and so monitoring, finds the
 // gateways. A gateway that stops or dies stays listed for a while, so that it shows as down,
-// unless it has announced that it is leaving.
+// unless it has announced that it is leaving. One that has died is then lost.
 type gatewayList struct {
 	// entries is ordered by heartbeatAt.
 	entries []listedGateway
@@ -69,6 +69,20 @@ func (l *gatewayList) removeMembers(names []string) {
 func (l *gatewayList) listMembers(oldest clock.Instant) (members []status.Member) {
 	for _, entry := range l.entries {
 		if entry.heartbeatAt >= oldest {
+			members = append(members, entry.Member)
+		}
+	}
+	return members
+}
+
+// listLostMembers returns the names' last holders that have been silent since before oldest, and announced no stop.
+func (l *gatewayList) listLostMembers(oldest clock.Instant) (members []status.Member) {
+	lastIndexes := map[string]int{}
+	for index, entry := range l.entries {
+		lastIndexes[entry.Name] = index
+	}
+	for index, entry := range l.entries {
+		if entry.heartbeatAt < oldest && !entry.isStopping && lastIndexes[entry.Name] == index {
 			members = append(members, entry.Member)
 		}
 	}

@@ -49,3 +49,35 @@ func TestLeavingGatewayIsNotListed(t *testing.T) {
 		t.Errorf("members = %v, expected only %s", members, staying.Name)
 	}
 }
+
+func TestGatewayThatDiesIsLostUntilItReturnsOrIsRemoved(t *testing.T) {
+	var list gatewayList
+	for _, name := range []string{"removed", "returned", "stopped"} {
+		list.recordHeartbeat(0, &wire.GatewayHeartbeat{Member: wire.Member{Name: name, HTTPAddr: name + ":1"}})
+	}
+	list.recordHeartbeat(0, &wire.GatewayHeartbeat{Member: wire.Member{Name: "stopped", HTTPAddr: "stopped:1"}, IsStopping: true})
+	if lost := list.listLostMembers(0); len(lost) != 0 {
+		t.Errorf("lost = %v within the grace, expected none", lost)
+	}
+	if lost := list.listLostMembers(1); len(lost) != 2 || lost[0].Name != "removed" || lost[1].Name != "returned" {
+		t.Errorf("lost = %v, expected the two that announced no stop", lost)
+	}
+	list.removeMembers([]string{"removed"})
+	list.recordHeartbeat(1, &wire.GatewayHeartbeat{Member: wire.Member{Name: "returned", Region: "r1", HTTPAddr: "returned:2"}})
+	list.recordHeartbeat(1, &wire.GatewayHeartbeat{Member: wire.Member{Name: "returned", Region: "r1", HTTPAddr: "returned:2"}, IsLeaving: true})
+	if lost := list.listLostMembers(2); len(lost) != 0 {
+		t.Errorf("lost = %v, expected none", lost)
+	}
+}
+
+func TestGatewayThatReturnedAtAnotherAddressAndStoppedIsNotLost(t *testing.T) {
+	var list gatewayList
+	for _, heartbeat := range []wire.GatewayHeartbeat{
+		{Member: wire.Member{Name: "a", HTTPAddr: "a:1"}}, {Member: wire.Member{Name: "a", HTTPAddr: "a:2"}}, {Member: wire.Member{Name: "a", HTTPAddr: "a:2"}, IsStopping: true},
+	} {
+		list.recordHeartbeat(0, &heartbeat)
+	}
+	if lost := list.listLostMembers(1); len(lost) != 0 {
+		t.Errorf("lost = %v, expected none", lost)
+	}
+}

@@ -25,7 +25,8 @@ func (r *Replica) GetStatus(needsPlacement bool) status.Process {
 	}
 	if committed := new(placement.Map); needsPlacement && r.storage.Applied.MapEpoch > 0 && wire.Decode(r.storage.Applied.EncodedMap, committed) == nil {
 		process.Placement = status.NewPlacement(committed)
-		process.Placement.Gateways = r.gateways.listMembers(r.env.Now().Add(-r.options.FailureGrace))
+		oldest := r.env.Now().Add(-r.options.FailureGrace)
+		process.Placement.Gateways, process.Placement.LostGateways = r.gateways.listMembers(oldest), r.gateways.listLostMembers(oldest)
 	}
 	return process
 }

@@ -92,7 +92,7 @@ func (s *Server) GetUnsequencedBytes() (size int) {
 	return size
 }
 
-// CheckAvailable is CheckReady, and also fails while the disk is stalled or an external database is unavailable.
+// CheckAvailable is CheckConfirmed, and also fails while the disk is stalled or an external database is unavailable.
 // A standby is available if it could take over.
 func (s *Server) CheckAvailable() error {
 	if s.options.CheckDisk != nil {
@@ -104,9 +104,9 @@ func (s *Server) CheckAvailable() error {
 		return s.election.checkStandby()
 	}
 	if s.external == nil {
-		return s.CheckReady()
+		return s.CheckConfirmed()
 	}
-	return cmp.Or(s.CheckReady(), s.external.CheckAvailable())
+	return cmp.Or(s.CheckConfirmed(), s.external.CheckAvailable())
 }
 
 // setBackend selects the write path. The log's ID makes its replicas ask for

@@ -2,6 +2,7 @@ package status
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -38,6 +39,7 @@ func Collect(ctx context.Context, client *Client) *Fleet {
 	var processes []Process
 	expectedMembers := slices.Clone(client.Seeds)
 	latestByShard := map[int]Placement{}
+	lostGateways := map[string]Member{}
 	for len(processes) < len(members) {
 		process := <-results
 		if process.Placement != nil && process.Placement.Epoch > latestByShard[process.Shard].Epoch {
@@ -50,6 +52,9 @@ func Collect(ctx context.Context, client *Client) *Fleet {
 			expectedMembers = append(expectedMembers, process.Placement.Gateways...)
 			for _, gateway := range process.Placement.Gateways {
 				startFetch(gateway, false)
+			}
+			for _, gateway := range process.Placement.LostGateways {
+				lostGateways[gateway.Name] = gateway
 			}
 		}
 		process.Placement = nil
@@ -74,6 +79,12 @@ func Collect(ctx context.Context, client *Client) *Fleet {
 	fleet := NewFleet(collectedAt, processes)
 	for _, shard := range fleet.Shards {
 		fleet.LostNodes = append(fleet.LostNodes, latestByShard[shard.Index].Lost...)
+	}
+	for _, gateway := range fleet.GetProcesses(pki.RoleGateway) {
+		delete(lostGateways, gateway.Name)
+	}
+	for _, name := range slices.Sorted(maps.Keys(lostGateways)) {
+		fleet.LostGateways = append(fleet.LostGateways, lostGateways[name])
 	}
 	return fleet
 }

@@ -20,6 +20,8 @@ type Fleet struct {
 	Processes []Process `json:"processes"`
 	// LostNodes is Placement.Lost. Processes and Regions omit them.
 	LostNodes []Member `json:"lost_nodes,omitempty"`
+	// LostGateways joins each Placement.LostGateways, apart from the names that Processes has.
+	LostGateways []Member `json:"lost_gateways,omitempty"`
 }
 
 // Region summarizes the cache nodes of one region.
@@ -116,4 +118,17 @@ func (f *Fleet) ListLostNodes() (nodes []Process) {
 		nodes = append(nodes, Process{Member: member, State: StateUnreachable, Reason: "it failed and its partitions have moved: restart it, or run lodestar remove-node"})
 	}
 	return nodes
+}
+
+// ListLostGateways returns LostGateways as unreachable processes.
+func (f *Fleet) ListLostGateways() (gateways []Process) {
+	for _, member := range f.LostGateways {
+		gateways = append(gateways, Process{Member: member, State: StateUnreachable, Reason: "it failed: restart it, or run lodestar remove-node"})
+	}
+	return gateways
+}
+
+// ListAllProcesses returns Processes, and then the lost ones.
+func (f *Fleet) ListAllProcesses() []Process {
+	return slices.Concat(f.Processes, f.ListLostNodes(), f.ListLostGateways())
 }

@@ -29,9 +29,9 @@ func TestHeadlineNamesARegionThatLacksAShard(t *testing.T) {
 	newProcess := func(role pki.Role, region string, shard int) Process {
 		return Process{Member: Member{Name: region, Role: role, Region: region, Shard: shard}, State: StateReady}
 	}
-	fleet := NewFleet(time.Now(), []Process{
-		newProcess(pki.RoleOrigin, "r0", 1), newProcess(pki.RoleCache, "r0", 0), newProcess(pki.RoleCache, "r0", 1), newProcess(pki.RoleCache, "r1", 0),
-	})
+	origins := []Process{newProcess(pki.RoleOrigin, "r0", 0), newProcess(pki.RoleOrigin, "r0", 1)}
+	origins[0].Origin, origins[1].Origin = &Origin{Budget: 100}, &Origin{Budget: 100}
+	fleet := NewFleet(time.Now(), append(origins, newProcess(pki.RoleCache, "r0", 0), newProcess(pki.RoleCache, "r0", 1), newProcess(pki.RoleCache, "r1", 0)))
 	if h := BuildHeadline(fleet, new(Traffic)); h.Health != HealthImpaired || !strings.HasPrefix(h.Causes[0], "No cache node of shard 1 is ready in r1,") {
 		t.Fatalf("headline = %+v, expected an impaired fleet and the missing shard", h)
 	}

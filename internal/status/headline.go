@@ -22,7 +22,7 @@ const (
 	HealthGood Health = iota
 	// HealthImpaired means that the target is met, although a process or a region has a fault.
 	HealthImpaired
-	// HealthFailing means that the target is missed, that no cache node can serve, or that the budget was violated.
+	// HealthFailing means that the target is missed, that no cache node can serve, that no origin is active, or that the budget was violated.
 	HealthFailing
 )
 
@@ -95,7 +95,10 @@ func BuildHeadline(fleet *Fleet, traffic *Traffic) *Headline {
 	if lost := fleet.LostNodes; len(lost) > 0 {
 		h.addCause(HealthImpaired, "The fleet has lost %s.", english.Plural(len(lost), "cache node", ""))
 	}
-	h.addStateCounts(fleet.Processes)
+	if lost := fleet.LostGateways; len(lost) > 0 {
+		h.addCause(HealthImpaired, "The fleet has lost %s.", english.Plural(len(lost), "gateway", ""))
+	}
+	h.addStateCounts(fleet.ListAllProcesses())
 	return h
 }
 
@@ -216,9 +219,12 @@ func (h *Headline) addStateCounts(processes []Process) {
 	for _, process := range processes {
 		stateCounts[process.State]++
 	}
-	if stateCounts[StateReady] == len(processes) {
-		h.addCause(HealthGood, "All %d processes are ready.", len(processes))
-	} else {
+	switch {
+	case stateCounts[StateReady] < len(processes):
 		h.addCause(HealthImpaired, "%d processes: %s.", len(processes), FormatStateCounts(stateCounts))
+	case h.Health == HealthFailing:
+		h.addCause(HealthGood, "None of the %d processes reports a fault of its own.", len(processes))
+	default:
+		h.addCause(HealthGood, "All %d processes are ready.", len(processes))
 	}
 }

@@ -36,7 +36,7 @@ func (s *Shard) addOrigin(process *Process) {
 	}
 }
 
-// addReplicaCauses describes each shard with origin replicas that has no active one, no successor, or not the preferred one.
+// addReplicaCauses describes each shard that has no active origin, or whose replicas have no successor or not the preferred one active.
 func (h *Headline) addReplicaCauses(fleet *Fleet) {
 	for _, shard := range fleet.Shards {
 		replicaCount, readyStandbyCount := 0, 0
@@ -49,14 +49,17 @@ func (h *Headline) addReplicaCauses(fleet *Fleet) {
 				readyStandbyCount++
 			}
 		}
-		subject := "origin replica"
+		subject := "origin"
+		if replicaCount > 1 {
+			subject += " replica"
+		}
 		if fleet.IsSharded() {
 			subject += fmt.Sprint(" of shard ", shard.Index)
 		}
 		switch {
-		case replicaCount < 2:
 		case shard.Origin == nil:
 			h.addCause(HealthFailing, "No %s is active, so writes and misses fail.", subject)
+		case replicaCount < 2:
 		case readyStandbyCount == 0:
 			h.addCause(HealthImpaired, "No %s is ready to take over from %s.", subject, shard.ActiveOrigin)
 		case shard.Origin.PreferredReplica != "" && shard.Origin.PreferredReplica != shard.ActiveOrigin:

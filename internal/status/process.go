@@ -106,6 +106,8 @@ type Placement struct {
 	Holders []NameHolder `json:"holders,omitempty"`
 	// Gateways lists those that a log replica has heard from within the failure grace.
 	Gateways []Member `json:"gateways,omitempty"`
+	// LostGateways lists those that have been silent for longer without announcing a stop, until they return or an operator removes them.
+	LostGateways []Member `json:"lost_gateways,omitempty"`
 }
 
 // Cache is the status of a cache node.

@@ -269,7 +269,7 @@ func (f *operatedFleet) checkLogReplacement() {
 	})
 	f.stopProcess("log-0")
 	f.startProcess("log-0", "--data-dir", f.TempDir())
-	f.expectResult(true, `log-0 at 127.0.0.2:\d+ is a voter and has caught up`, "replace-log", "log-0")
+	f.expectResult(true, `log-0 at 127.0.0.2:\d+ has joined the log and caught up`, "replace-log", "log-0")
 
 	// A write now needs the new replica, and the origin's path to it.
 	f.waitForOutput(`log-0 .*leader`, "status")

@@ -132,3 +132,16 @@ func TestVerifyWritesAReportFile(t *testing.T) {
 		}
 	}
 }
+
+func TestRunWithoutAResultLeavesNoEarlierReport(t *testing.T) {
+	reportPath := filepath.Join(t.TempDir(), "report.html")
+	inputPath := filepath.Join(t.TempDir(), "malformed.toml")
+	writeTextFile(t, inputPath, "malformed")
+	for _, arguments := range [][]string{{"verify", "--scenario", inputPath}, {"verify-merge", inputPath}} {
+		writeTextFile(t, reportPath, "passed")
+		startLodestar(t, append(arguments, "--report", reportPath)...).expectExit("malformed.toml")
+		if content := readTextFile(t, reportPath); content != "" {
+			t.Errorf("%s left the report %q, expected an empty file", arguments[0], content)
+		}
+	}
+}

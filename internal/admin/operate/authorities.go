@@ -22,7 +22,7 @@ func (o *Operator) WaitUntilRenewed(ctx context.Context, authorityName string) e
 
 func (o *Operator) waitForAuthorities(ctx context.Context, problem string, isDone func(*status.Authorities) bool) error {
 	return o.waitWithText(ctx, func() (string, error) {
-		processes := status.Collect(ctx, o.Client).Processes
+		processes := status.Collect(ctx, o.Client).ListAllProcesses()
 		behind := slices.DeleteFunc(slices.Clone(processes), func(p status.Process) bool { return p.Authorities != nil && isDone(p.Authorities) })
 		if len(behind) == 0 {
 			return "", nil

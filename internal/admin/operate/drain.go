@@ -21,6 +21,11 @@ func (o *Operator) DrainNode(ctx context.Context, name string) (partitionCount i
 	if process := o.Client.FetchProcess(ctx, node, false); process.State == status.StateUnreachable {
 		return 0, fmt.Errorf("%s; a dead node needs no drain: use lodestar remove-node", describeState(&process))
 	}
+	if !slices.ContainsFunc(placement.Nodes, func(other status.Member) bool {
+		return other.Region == node.Region && placement.OwnedPartitions[other.Name] > 0
+	}) {
+		return 0, fmt.Errorf("the log has not assigned the partitions of region %s yet; repeat the command after lodestar status --wait", node.Region)
+	}
 	others := slices.DeleteFunc(slices.Clone(placement.Nodes), func(other status.Member) bool { return other.Name == name || other.Region != node.Region })
 	if _, err := o.findFirst(ctx, others, false, func(other *status.Process) bool {
 		return other.State == status.StateReady || other.State == status.StateWarming

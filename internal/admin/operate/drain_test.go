@@ -57,3 +57,19 @@ func TestDrainFailsIfTheNodeStopsBeforeItsHandover(t *testing.T) {
 		})
 	}
 }
+
+func TestDrainIsRefusedBeforeTheRegionsFirstAssignment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		placement := status.Placement{Epoch: 1}
+		for _, name := range []string{"leaving", "other"} {
+			node := newNodeStatus(name).Member
+			node.HTTPAddr = startMockProcess(t, func() status.Process { return newNodeStatus(name) }, http.NotFound)
+			placement.Nodes = append(placement.Nodes, node)
+		}
+		operator := startMockLeader(t, func() *status.Placement { return &placement }, http.NotFound)
+		operator.Client.Seeds = append(operator.Client.Seeds, status.Member{Name: "origin", Role: "origin"})
+		if _, err := operator.DrainNode(t.Context(), "leaving"); err == nil || !strings.Contains(err.Error(), "has not assigned") {
+			t.Fatalf("DrainNode returned %v, expected an error that names the missing assignment", err)
+		}
+	})
+}

@@ -17,7 +17,8 @@ func (o *Operator) RemoveNode(ctx context.Context, name string) error {
 	if err == nil {
 		return o.removeNodes(ctx, []status.Member{node})
 	}
-	gateways := status.Collect(ctx, o.Client).GetProcesses(pki.RoleGateway)
+	fleet := status.Collect(ctx, o.Client)
+	gateways := append(fleet.GetProcesses(pki.RoleGateway), fleet.ListLostGateways()...)
 	index := slices.IndexFunc(gateways, func(gateway status.Process) bool { return gateway.Name == name })
 	if index < 0 {
 		return err
@@ -25,7 +26,7 @@ func (o *Operator) RemoveNode(ctx context.Context, name string) error {
 	return o.removeGateway(ctx, &gateways[index])
 }
 
-// removeGateway skips a replica that does not answer, whose list ends with its process or the failure grace.
+// removeGateway skips a replica that does not answer, whose list ends with its process. If that returns instead, the removal must be repeated.
 func (o *Operator) removeGateway(ctx context.Context, gateway *status.Process) error {
 	if gateway.State != status.StateUnreachable {
 		return fmt.Errorf("%s, expected a stopped gateway", describeState(gateway))

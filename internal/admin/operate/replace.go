@@ -100,7 +100,7 @@ func isOutsideQuorum(fleet *status.Fleet, configured []status.Member, name strin
 // announceAddresses makes each process that uses the log read its own config file.
 // A move therefore cannot be undone by a restart.
 func (o *Operator) announceAddresses(ctx context.Context, expected []string) (waitReason string, unreachableNames []string, err error) {
-	processes := status.Collect(ctx, o.Client).Processes
+	processes := status.Collect(ctx, o.Client).ListAllProcesses()
 	problems := make([]error, len(processes))
 	var group sync.WaitGroup
 	for index, process := range processes {

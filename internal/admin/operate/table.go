@@ -72,7 +72,7 @@ func WriteStatus(output io.Writer, fleet *status.Fleet, listsAllNodes bool) {
 	}
 
 	rows = [][]string{{}, {"PROCESS", "REGION", "STATE", "DETAIL"}}
-	for _, process := range fleet.Processes {
+	for _, process := range fleet.ListAllProcesses() {
 		if process.Role != pki.RoleCache {
 			rows = append(rows, []string{process.Name, process.Region, process.State.FormatName(), describeServer(&process)})
 		}

@@ -172,3 +172,11 @@ func TestPageShowsNamesAsText(t *testing.T) {
 	b.expectCount("u", 0)
 	b.checkLayout("names")
 }
+
+func TestShardTableKeepsItsLabelsOnANarrowScreen(t *testing.T) {
+	b := startBrowser(t)
+	b.openPage(newShardedMockFleet())
+	b.runActions(chromedp.EmulateViewport(390, 800))
+	b.waitUntilEqual(`[...document.querySelectorAll("#shards th")].filter(label => (box => box.width > 0 && box.right <= innerWidth)(label.getBoundingClientRect())).length`, 5)
+	b.checkLayout("shards-narrow")
+}

@@ -111,7 +111,7 @@ func (s *server) serveTargets(writer http.ResponseWriter, request *http.Request)
 		return
 	}
 	groups := []targetGroup{{[]string{request.Host}, map[string]string{"role": "status-page"}}}
-	for _, process := range append(fleet.ListLostNodes(), fleet.Processes...) {
+	for _, process := range fleet.ListAllProcesses() {
 		labels := map[string]string{"instance": process.Name, "role": string(process.Role), "region": process.Region}
 		if fleet.IsSharded() && process.Role != pki.RoleGateway {
 			labels["shard"] = strconv.Itoa(process.Shard)

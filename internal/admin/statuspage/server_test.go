@@ -114,7 +114,7 @@ func TestHeadlineSaysWhatClientsGetAndWhy(t *testing.T) {
 		{func(m *mockFleet) { m.startEmptyNode(&m.processes[6]) }, status.HealthImpaired, allSucceed + "7 processes: 6 ready, 1 warming."},
 		{
 			func(m *mockFleet) { m.processes[0].Origin = &status.Origin{Budget: 100, RejectedTotal: 1200} },
-			status.HealthFailing, allSucceed + "Budget violated: the origin has rejected 1,200 reads. All 7 processes are ready.",
+			status.HealthFailing, allSucceed + "Budget violated: the origin has rejected 1,200 reads. None of the 7 processes reports a fault of its own.",
 		},
 		{
 			func(m *mockFleet) {
@@ -125,7 +125,7 @@ func TestHeadlineSaysWhatClientsGetAndWhy(t *testing.T) {
 		},
 		{
 			func(m *mockFleet) { m.processes[6].Cache.Writes.Refused = 200 },
-			status.HealthFailing, "Reads: 100% fresh. Writes: 66.66% acknowledged, 33.33% refused. Requests fail in r1. All 7 processes are ready.",
+			status.HealthFailing, "Reads: 100% fresh. Writes: 66.66% acknowledged, 33.33% refused. Requests fail in r1. None of the 7 processes reports a fault of its own.",
 		},
 		{
 			func(m *mockFleet) {
@@ -136,7 +136,7 @@ func TestHeadlineSaysWhatClientsGetAndWhy(t *testing.T) {
 				})
 			},
 			status.HealthFailing, "Reads: 30.00% fresh, 10.00% stale, 60.00% refused. Writes: 100% acknowledged. " +
-				"Misses use 98% of the origin's budget. The most frequent refusal is over_budget. All 7 processes are ready.",
+				"Misses use 98% of the origin's budget. The most frequent refusal is over_budget. None of the 7 processes reports a fault of its own.",
 		},
 		{
 			func(m *mockFleet) {
@@ -166,7 +166,7 @@ func TestHeadlineSaysWhatClientsGetAndWhy(t *testing.T) {
 				m.processes = append(m.processes, gateway)
 			},
 			status.HealthFailing, "Reads at gateways: 75.00% fresh, 25.00% refused. Writes at gateways: no traffic. " +
-				"Reads at cache nodes: 100% fresh. Writes at cache nodes: 100% acknowledged. Requests fail in r1. All 8 processes are ready.",
+				"Reads at cache nodes: 100% fresh. Writes at cache nodes: 100% acknowledged. Requests fail in r1. None of the 8 processes reports a fault of its own.",
 		},
 	}
 	for _, test := range tests {
@@ -224,8 +224,10 @@ func TestWarmCountsTheWholeKeySpace(t *testing.T) {
 		}
 	}
 	expectFigures("Warm 2% Warm 25%")
-	fleet.changeProcesses(pki.RoleOrigin, "", stopProcess)
+	fleet.changeProcesses(pki.RoleOrigin, "", func(origin *status.Process) { origin.Origin.KeyCount = 0 })
 	expectFigures("Loaded 100% Loaded 25%")
+	fleet.changeProcesses(pki.RoleOrigin, "", stopProcess)
+	expectFigures("Warm " + noValue + " Warm " + noValue)
 }
 
 func TestLostNodeStaysVisible(t *testing.T) {

@@ -8,12 +8,17 @@ import (
 	"example.com/lodestar/internal/status"
 )
 
-func TestShardStaysListedWhileItsLogIsDown(t *testing.T) {
+func newShardedMockFleet() *mockFleet {
 	fleet := newMockFleet(1, "r0")
 	for _, process := range newMockFleet(1, "r0").processes {
 		process.Name, process.HTTPAddr, process.Shard = process.Name+"-s1", "s1-"+process.HTTPAddr, 1
 		fleet.processes = append(fleet.processes, process)
 	}
+	return fleet
+}
+
+func TestShardStaysListedWhileItsLogIsDown(t *testing.T) {
+	fleet := newShardedMockFleet()
 	previous := collectFleet(t.Context(), fleet.newClient(), nil)
 	fleet.changeProcesses(pki.RoleLog, "", func(replica *status.Process) {
 		if replica.Shard == 1 {

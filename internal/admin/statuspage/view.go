@@ -110,7 +110,7 @@ func buildView(r *recording, selectedName string) *view {
 
 	regions := map[string]*regionView{}
 	for _, region := range fleet.Regions {
-		regions[region.Name] = newRegionView(region, traffic, fleet.GetKeyCount() > 0)
+		regions[region.Name] = newRegionView(region, traffic, fleet)
 	}
 	for _, process := range fleet.Processes {
 		if regions[process.Region] == nil {
@@ -129,7 +129,7 @@ func buildView(r *recording, selectedName string) *view {
 			v.addProblem(&process)
 		}
 	}
-	for _, node := range fleet.ListLostNodes() {
+	for _, node := range append(fleet.ListLostNodes(), fleet.ListLostGateways()...) {
 		v.addProblem(&node)
 	}
 	for _, name := range slices.Sorted(maps.Keys(regions)) {
@@ -172,10 +172,12 @@ func newProofFigure(ageSeconds *float64) figure {
 	return figure{Name: "Proof age", Value: formatSeconds(ageSeconds), IsAlarming: ageSeconds != nil && *ageSeconds >= freshness.Bound.Seconds()}
 }
 
-func newRegionView(region status.Region, traffic *status.Traffic, isKeyCountKnown bool) *regionView {
+func newRegionView(region status.Region, traffic *status.Traffic, fleet *status.Fleet) *regionView {
 	reads, writes := traffic.Regions[region.Name].Reads, traffic.Regions[region.Name].Writes
 	warmth := newLoadedFigure(region.WarmFraction, region.MaxWarmRemainingSeconds)
-	if isKeyCountKnown {
+	if !fleet.GetOrigins().IsComplete() {
+		warmth = figure{Name: "Warm", Value: noValue}
+	} else if fleet.GetKeyCount() > 0 {
 		warmth.Name = "Warm"
 	}
 	return &regionView{

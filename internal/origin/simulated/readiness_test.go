@@ -1,12 +1,10 @@
 package simulated
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"example.com/lodestar/internal/network/rpc"
-	"example.com/lodestar/internal/verify/knownissue"
 )
 
 func TestOriginWithoutTheLogIsUnavailable(t *testing.T) {
@@ -19,9 +17,12 @@ func TestOriginWithoutTheLogIsUnavailable(t *testing.T) {
 	if h.origin.CheckConfirmed() == nil {
 		t.Fatal("CheckConfirmed = nil, expected the error with which the origin refuses reads")
 	}
-	var symptom error
 	if h.origin.CheckAvailable() == nil {
-		symptom = errors.New("CheckAvailable = nil after 12s without the log, expected an error")
+		t.Fatal("CheckAvailable = nil after 12s without the log, expected an error")
 	}
-	knownissue.ExpectFailure(t, symptom)
+	h.world.IsBlocked = func(_, _ rpc.Address) bool { return false }
+	h.world.Run(12 * time.Second)
+	if err := h.origin.CheckAvailable(); err != nil {
+		t.Fatalf("CheckAvailable = %v after the log's return, expected nil", err)
+	}
 }
