@@ -452,11 +452,16 @@
 | [blocked-standard-error.md](defects/operations/blocked-standard-error.md) | A full or closed standard error hung or killed a process |
 | [contradicting-documents.md](defects/operations/contradicting-documents.md) | The documents contradicted each other |
 | [drain-beside-a-dead-node.md](defects/operations/drain-beside-a-dead-node.md) | drain stalled beside a dead node, and succeeded for a crashed one |
+| [lost-processes-were-skipped.md](defects/operations/lost-processes-were-skipped.md) | A CA rotation skipped a lost node, and a dead gateway was forgotten |
 | [pod-was-ready-before-its-peers-redialed.md](defects/operations/pod-was-ready-before-its-peers-redialed.md) | A rolling upgrade stopped one admission server before the nodes had reached the other |
+| [ready-origin-without-the-log.md](defects/operations/ready-origin-without-the-log.md) | An origin that was cut off from the log reported ready |
 | [release-name-beside-a-holder.md](defects/operations/release-name-beside-a-holder.md) | release-name succeeded beside a running holder |
 | [status-hid-node-at-reused-address.md](defects/operations/status-hid-node-at-reused-address.md) | Operator commands took any process at a node's address for it |
+| [status-looked-better-than-the-fleet.md](defects/operations/status-looked-better-than-the-fleet.md) | The status and a report file looked better than the fleet |
 | [status-omitted-refusals-and-moved-hosts.md](defects/operations/status-omitted-refusals-and-moved-hosts.md) | The status omitted refusals, and its page kept a replaced host |
 | [status-omitted-stopped-gateway.md](defects/operations/status-omitted-stopped-gateway.md) | A rolling restart could stop every gateway |
+| [wait-while-a-spare-is-added.md](defects/operations/wait-while-a-spare-is-added.md) | `status --wait` could not succeed while a spare was added |
+| [warm-under-the-former-map.md](defects/operations/warm-under-the-former-map.md) | After `create-log`, `warm` succeeded and left two thirds of the rows cold |
 
 ### Tests
 
