@@ -92,6 +92,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		})
 		server.attachNode(node, plan.TLSBytes, resp.Options{
 			Shedder: shedder, CountRefusals: node.CountRefusals, GetStatistics: node.GetStatistics, GetEndpoints: node.GetEndpoints, ShardCount: keyspace.ShardCount(len(fleet.ListShards())),
+			MaxPendingReads: plan.MaxPendingCount,
 		})
 		server.native.GetGateways, server.native.GetShardPlacement = node.GetGateways, node.GetShardPlacement
 	})

@@ -41,6 +41,7 @@ func (d *Dispatcher) encodeBatches() {
 			d.frames = d.appendOperations(d.frames, c, min(endID, c.attempts.unsentID+maxBatchOperations), start+maxBatchBytes)
 		}
 		batch.endID, batch.size = c.attempts.unsentID, len(d.frames)-start
+		c.chargeRegion(int(batch.endID - batch.firstID))
 		d.updateChannel(c, requestSend)
 	}
 }

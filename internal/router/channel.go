@@ -12,6 +12,8 @@ type channel struct {
 	attempts attemptTable
 	window   replyWindow
 	throttle flow.Throttle
+	// regionCharge is the channel's part of window.region.
+	regionCharge int
 
 	request               channelRequest
 	reportedLoad          channelLoad
@@ -57,6 +59,8 @@ const (
 	requestProbe
 	// requestShardCheck follows the refusal of a key of the link's shard as foreign.
 	requestShardCheck
+	// requestReconnect asks for a new connection, because only a close discards the replies that queue on this one.
+	requestReconnect
 )
 
 // updateChannel must follow each change of c's channelLoad, in the same turn. request may be 0.

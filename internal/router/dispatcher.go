@@ -37,6 +37,9 @@ type Dispatcher struct {
 	channelsByLink     map[*link]*channel
 	// shards has at least topology.shardCount elements.
 	shards []*routeTable
+	// regionWindows is indexed by the region's name.
+	regionWindows          map[string]*regionWindow
+	regionWindowsUpdatedAt clock.Instant
 	// discarded has no link. It holds the reads whose values exceeded MaxIncompleteReplyBytes.
 	discarded channel
 
@@ -56,7 +59,7 @@ type Dispatcher struct {
 func newDispatcher(now clock.Instant, r *Router, index int) *Dispatcher {
 	d := &Dispatcher{
 		router: r, config: &r.config, index: index, self: 1 << index, random: rand.New(rand.NewPCG(r.config.Random.Uint64(), uint64(index))),
-		channelsByLink: map[*link]*channel{}, sharedState: sharedState{activeCount: 1}, report: report{number: 1},
+		channelsByLink: map[*link]*channel{}, regionWindows: map[string]*regionWindow{}, sharedState: sharedState{activeCount: 1}, report: report{number: 1},
 	}
 	d.BeginTurn(now)
 	return d
@@ -154,6 +157,7 @@ func (d *Dispatcher) tick() {
 	for len(d.timers) > 0 && d.timers[0].deadline <= d.now {
 		d.expireOperation(d.timers[0])
 	}
+	d.updateRegionWindows()
 	for _, c := range d.channels {
 		c.throttle.Update(d.now)
 		if c.connection != nil {

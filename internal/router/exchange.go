@@ -195,6 +195,10 @@ func (m *monitor) handleConnectionRequest(l *link, request channelRequest) {
 	if request&requestProbe != 0 {
 		m.requestPing(l, routing.ProbeInterval)
 	}
+	if request&requestReconnect != 0 && l.duty == dutyActive {
+		l.duty = dutyRotating
+		m.updateHealth(l)
+	}
 	if request&requestShardCheck != 0 {
 		l.servesOtherShard = true
 		m.updateHealth(l)

@@ -137,6 +137,9 @@ func (d *Dispatcher) addAttempt(operation *Operation, c *channel) attemptRef {
 	if d.now.Sub(c.window.updatedAt) > TickInterval {
 		c.window.updateSize(d.now, d.activeCount) // An idle dispatcher has no ticks.
 	}
+	if d.now.Sub(d.regionWindowsUpdatedAt) > TickInterval {
+		d.updateRegionWindows()
+	}
 	id := c.attempts.add(operation, d.now)
 	if c.chargedIn != d.report.number {
 		c.chargedIn = d.report.number

@@ -17,22 +17,6 @@ import (
 	"example.com/lodestar/internal/verify/knownissue"
 )
 
-// The link carries 200 replies a second, and the base load needs half of that.
-func TestRepliesToOneLargeBurstDoNotOutlastIt(t *testing.T) {
-	s := newSlowLink(32, 2)
-	if _, failedCount := s.offerReads(t, 1, time.Second); failedCount > 0 {
-		t.Fatalf("%d reads failed before the burst, expected 0", failedCount)
-	}
-	s.value = make([]byte, 64<<10)
-	s.offerReads(t, 2000, TickInterval)
-	s.offerReads(t, 1, 4*time.Second)
-	var symptom error
-	if answeredCount, failedCount := s.offerReads(t, 1, 3*time.Second); failedCount > 0 {
-		symptom = fmt.Errorf("from 4s after the burst, %d reads failed and %d were answered, expected no failure", failedCount, answeredCount)
-	}
-	knownissue.ExpectFailure(t, symptom)
-}
-
 func TestRecoveredPanicLeavesNoDispatcherLocked(t *testing.T) {
 	// The bubble's clock stands still, so no timer runs a turn.
 	synctest.Test(t, func(t *testing.T) {

@@ -58,7 +58,7 @@ type duty uint8
 
 const (
 	dutyActive duty = iota
-	// dutyRotating lasts until the link has reconnected with new credentials.
+	// dutyRotating lasts until the link has reconnected, for new credentials or to discard expired replies.
 	dutyRotating
 	// dutyRetired links are removed after their last reply.
 	dutyRetired

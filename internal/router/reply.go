@@ -44,13 +44,17 @@ func (d *Dispatcher) deliverResults(receivedAt clock.Instant, connection *Connec
 		}
 		prefetchedCount--
 		if decoder.IsValueDiscarded {
-			c.window.replyBytes += float64(decoder.DiscardedBytes)
+			c.window.recordBytes(decoder.DiscardedBytes)
 		}
 		d.reply.Node, d.reply.Connection, d.reply.ReceivedAt = connection.peer, connection, receivedAt
 		d.deliverReply(c, id, decoder.IsValueDiscarded)
 	}
-	if c != nil {
-		d.updateChannel(c, 0)
+	if c == nil {
+		return
+	}
+	c.chargeRegion(0)
+	if d.updateChannel(c, 0); c.window.detectExpiredBacklog(d.now, d.config.Timeout) {
+		d.discardExpiredReplies(c)
 	}
 }
 

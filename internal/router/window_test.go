@@ -19,10 +19,31 @@ type slowLink struct {
 	readCount      int
 	// frameReads holds the unanswered reads of the current frame.
 	frameReads []native.Request
+	// socketIndex is that of the node's latest connection.
+	socketIndex int
+}
+
+// acceptRedial answers the handshake of a connection that has replaced the node's. The requests of that one are lost.
+func (s *slowLink) acceptRedial() {
+	if latest := len(s.sockets) - 1; s.sockets[s.socketIndex].isClosed && s.sockets[latest].connection.link == s.sockets[0].connection.link && !s.sockets[latest].isClosed {
+		s.socketIndex, s.frameReads, s.sockets[latest].output = latest, nil, nil
+		hello := native.Hello{Member: s.sockets[0].connection.link.member, Status: native.Status{IsReady: true}}
+		s.deliver(latest, native.AppendFrame([]byte(native.UpgradeReply), native.TypeHello, &hello))
+	}
 }
 
 func (s *slowLink) serveRequests(t *testing.T) {
-	socket := s.sockets[0]
+	// The other region answers only the reads that it gets while the node's connection is being replaced.
+	if s.sockets[0].connection.link.duty == dutyRotating {
+		remote := slowLink{fixture: s.fixture, repliesPerTick: s.repliesPerTick}
+		remote.serveSocket(t, s.sockets[1])
+	}
+	s.sockets[1].output = nil
+	s.acceptRedial()
+	s.serveSocket(t, s.sockets[s.socketIndex])
+}
+
+func (s *slowLink) serveSocket(t *testing.T, socket *mockSocket) {
 	for replyCount := 0; replyCount < s.repliesPerTick && len(s.frameReads)+len(socket.output) > 0; {
 		if len(s.frameReads) > 0 {
 			reply := native.Reply{ID: s.frameReads[0].ID, Result: frontend.Result{Status: frontend.StatusOK, Exists: true, Value: s.value}}
@@ -86,6 +107,32 @@ func TestRepliesToExpiredReadsDoNotOutlastASpike(t *testing.T) {
 				t.Errorf("%d bytes, %d reads per tick: %d reads failed from 2 s after the spike, expected 0", valueBytes, readsPerTick, failedCount)
 			}
 		}
+	}
+}
+
+// The link carries 200 replies a second, and the base load needs half of that.
+func TestRepliesToOneLargeBurstDoNotOutlastIt(t *testing.T) {
+	s := newSlowLink(32, 2)
+	if _, failedCount := s.offerReads(t, 1, time.Second); failedCount > 0 {
+		t.Fatalf("%d reads failed before the burst, expected 0", failedCount)
+	}
+	s.value = make([]byte, 64<<10)
+	s.offerReads(t, 2000, TickInterval)
+	s.offerReads(t, 1, 4*time.Second)
+	if answeredCount, failedCount := s.offerReads(t, 1, 3*time.Second); failedCount > 0 {
+		t.Errorf("from 4s after the burst, %d reads failed and %d were answered, expected no failure", failedCount, answeredCount)
+	}
+}
+
+func TestNodeThatResumesKeepsItsConnection(t *testing.T) {
+	s := newSlowLink(4<<10, 1000)
+	s.offerReads(t, 1, time.Second)
+	s.repliesPerTick = 0
+	s.offerReads(t, 2000, TickInterval)
+	s.offerReads(t, 0, DefaultTimeout+time.Second)
+	s.repliesPerTick = 1000
+	if s.offerReads(t, 1, time.Second); s.sockets[0].isClosed {
+		t.Error("the connection is closed, expected a short backlog of expired replies to leave it open")
 	}
 }
 

@@ -154,7 +154,7 @@ func (p *process) serve(ctx context.Context, respListener, httpListener net.List
 		httpServer.Handler = rejectBrowsers(httpServer.Handler)
 	}
 	respServer := resp.NewServer(resp.Options{
-		Node: p.node, BufferLimit: bufferLimit, Authenticator: p.secrets.authenticator, Shedder: shedder, Connections: connections,
+		Node: p.node, BufferLimit: bufferLimit, Authenticator: p.secrets.authenticator, Shedder: shedder, Connections: connections, MaxPendingReads: p.plan.MaxPendingCount,
 		CountRefusals: p.node.CountRefusals, GetStatistics: p.node.GetStatistics, Logger: p.logger, Registerer: p.registry,
 	})
 	if err := codepages.Release(uintptr(max(codeMappingBytes, os.Getpagesize()))); err != nil {

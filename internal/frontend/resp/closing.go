@@ -73,6 +73,7 @@ func (c *connection) release() {
 	c.phase = phaseEnded
 	c.stopAuthenticationTimer()
 	c.memory.releaseAll()
+	c.pipeline.window.publishKeyCount(0)
 	c.server.clients.removeClient(c.id)
 	c.server.removeConnection()
 }

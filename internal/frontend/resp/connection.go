@@ -68,6 +68,7 @@ func newConnection(l *loop, stream multiplex.Stream, slot *connectionSlot) *conn
 	c.output.stream, c.output.account = stream, &c.memory.reads
 	c.pipeline.loop, c.pipeline.slot, c.pipeline.memory, c.pipeline.session = l, slot, &c.memory, new(frontend.Session)
 	c.pipeline.mailbox.stream, c.pipeline.mailbox.account = stream, &c.memory.reads
+	c.pipeline.window = readWindow{maxKeyCount: c.server.options.MaxPendingReads, totalKeyCount: &c.server.pendingReadCount}
 	c.startAuthentication()
 	c.publishDescription()
 	c.server.clients.addClient(c.id, slot)
@@ -130,6 +131,9 @@ func (c *connection) finishTurn(status executionStatus) {
 	}
 	if c.phase != phaseBroken {
 		status = max(status, c.pipeline.advance(&c.output))
+	}
+	if delay := c.pipeline.window.endTurn(c.loop); delay > 0 {
+		c.stream.WakeAfter(delay)
 	}
 	// This precedes the last write, to which the client may answer with new input.
 	if c.input.isEmpty() && !c.stream.HasInput() {

@@ -32,6 +32,7 @@ type loop struct {
 	workspace, groupWorkspace *workspace
 	group                     []groupMember
 	requests                  []*frontend.Request
+	valueSizes                valueSizes
 	// submitCount is how often requests has been passed to the node.
 	submitCount uint64
 	// maxReplyDelay is 0 where turns must not depend on real time.

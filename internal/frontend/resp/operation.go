@@ -43,7 +43,10 @@ type operation struct {
 	isBlockedByKey bool
 	// canOvertakeReads is true if those reads can take the state of the key's preceding write.
 	canOvertakeReads bool
+	familyHash       uint8
 	keyHash          uint32
+	// expectedBytes is the operation's part of its readWindow.
+	expectedBytes int32
 	// submitIndex is the loop's submitCount at the operation's submission.
 	submitIndex uint64
 	// precedingWrite is valid while a read waits for that write.
@@ -112,6 +115,7 @@ func (p *pipeline) submitOperation(o *operation) {
 		p.resumeTimeout(o)
 	}
 	o.reply.awaitedCount.Add(1)
+	p.window.addRead(o, &p.loop.valueSizes)
 	if p.inFlightCount++; p.inFlightCount == 1 {
 		p.nodeClock.start(p.loop.getRoundTime())
 	}
@@ -171,6 +175,7 @@ func (p *pipeline) resumeTimeout(o *operation) {
 
 // collectResults takes the results that the node has delivered.
 func (p *pipeline) collectResults() {
+	hasBlockedLong := p.window.hasBlockedLong(p.loop)
 	for completed := p.mailbox.takeCompleted(); completed != nil; {
 		o := completed
 		completed, o.nextCompleted = o.nextCompleted, nil
@@ -179,8 +184,9 @@ func (p *pipeline) collectResults() {
 		}
 		// A marked-stale reply is a failure to answer fresh, and comes at the deadline too.
 		hasFailed := o.result.Status != frontend.StatusOK || o.result.IsStale
+		p.window.removeRead(o, &p.loop.valueSizes)
 		p.finishOperation(o)
-		if hasFailed && p.backpressureCount > 0 {
+		if hasFailed && (p.backpressureCount > 0 || hasBlockedLong) {
 			p.recordBlockingFailure(o)
 		}
 	}
@@ -281,6 +287,7 @@ func (p *pipeline) abort() {
 		p.linkOperation(o)
 	}
 	p.inFlightCount, p.deferred, p.waitingWrites = 0, nil, nil
+	p.window.keyCount, p.window.expectedBytes, p.window.blockedAt = 0, 0, 0
 	for o := range p.replies.head.iterateOperations() {
 		if o.state > stateSubmitted {
 			continue

@@ -32,12 +32,15 @@ type pipeline struct {
 	reloadedAt   clock.Instant
 	nodeClock    nodeClock
 	overdue      overdueWindow
+	window       readWindow
 	pendingQueue frontend.InputQueue
 }
 
 func (p *pipeline) isEmpty() bool { return p.replies.head == nil }
 
-func (p *pipeline) isBackpressured() bool { return p.backpressureCount > 0 || len(p.deferred) > 0 }
+func (p *pipeline) isBackpressured() bool {
+	return p.backpressureCount > 0 || len(p.deferred) > 0 || p.window.blockedAt != 0
+}
 
 // pushEncoded adds a short reply. It cannot fail: a connection's fixed cost covers one.
 func (p *pipeline) pushEncoded(encoded []byte) {

@@ -31,6 +31,10 @@ func (c *connection) growInput(partial *frame) reservation {
 // newReply returns a reply with copies of keys and encoded, and with extraBytes of further memory
 // reserved, or nil. encoded is the part of the reply that precedes the keys' results, if that is known.
 func (c *connection) newReply(definition *command, keys [][]byte, options readOptions, encoded []byte, extraBytes int) (*reply, reservation) {
+	if window := &c.pipeline.window; definition.isRead() && !window.hasRoom(len(keys)) {
+		window.blockedAt = c.loop.getRoundTime()
+		return nil, reservationBlocked
+	}
 	var header [resultFramingBytes]byte
 	if len(encoded) == 0 && definition.hasArrayReply() {
 		encoded = appendArrayHeader(header[:0], len(keys))

@@ -244,7 +244,7 @@ func (p *pipeline) reloadValues() executionStatus {
 				p.refuseDropped(o, &quota.Refusal)
 				return statusContinue
 			}
-		case !p.memory.reads.ReserveOptional(extraBytes):
+		case !p.window.hasRoom(1) || !p.memory.reads.ReserveOptional(extraBytes):
 			return statusContinue
 		}
 		o.reservedBytes += extraBytes

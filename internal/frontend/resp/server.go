@@ -71,6 +71,8 @@ type Options struct {
 	OtherShards OtherShards
 	// ShardCount is set if Node serves several shards, whose writes then do not wait for each other.
 	ShardCount keyspace.ShardCount
+	// MaxPendingReads is set if Node is a proxy, and is the number of pending reads from which it refuses. Pipelines then wait instead.
+	MaxPendingReads int
 	// StallTimeout closes a connection that holds buffer memory and neither
 	// completes a command nor reads its replies. The default is 10 s.
 	StallTimeout time.Duration
@@ -95,6 +97,8 @@ type Server struct {
 	startNative      func(*connection)
 	connectionCount  atomic.Int64
 	lastConnectionID atomic.Int64
+	// pendingReadCount is the sum of the connections' readWindows.
+	pendingReadCount atomic.Int64
 	// shedCount is the number of connections that ShedConnections has yet to close, of those opened before the clock.Instant shedOpenedBefore.
 	shedCount, shedOpenedBefore atomic.Int64
 
