@@ -28,6 +28,8 @@ type channel struct {
 	hedgeCursor, rerouteCursor, limitCursor uint64
 	// hedgesResumeAt is in the future while the node refuses reads for the origin's budget.
 	hedgesResumeAt clock.Instant
+	// startingUntil is in the future after the node has refused a request as starting.
+	startingUntil clock.Instant
 	// The resident reads that can still expire have IDs from residentCursor up to residentEndID.
 	residentCursor, residentEndID uint64
 	// None is sent until input follows residentPausedUntil.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/fatal"
 )
 
 // Executor runs the turns of one Dispatcher, in the goroutines that have work for it.
@@ -58,11 +59,12 @@ func (e *Executor) wake() {
 // runWokenTurn is the only turn that clears isWoken, so at most one goroutine waits for the mutex on behalf of wake.
 func (e *Executor) runWokenTurn() { e.Do(func(clock.Instant) { e.isWoken.Store(false) }) }
 
-// Do runs the posted tasks and then callback in a turn, and returns after it. now is read after the call began.
+// Do runs the posted tasks and then callback in a turn, and returns after it. now is read after the call began. A panic in a turn ends the process.
 func (e *Executor) Do(callback func(now clock.Instant)) { e.runTurn(math.MaxInt, callback) }
 
 // runTurn runs up to maxTaskCount posted tasks and callback, and returns when the dispatcher needs the next turn.
 func (e *Executor) runTurn(maxTaskCount int, callback func(now clock.Instant)) (wakeAt clock.Instant) {
+	defer fatal.ExitOnPanic()
 	e.mutex.Lock()
 	e.isInTurn.Store(true)
 	inputs := e.inputs.takeAll()

@@ -47,6 +47,9 @@ func (d *Dispatcher) selectTarget(operation *Operation) *channel {
 		return target
 	}
 	d.limitWaitForShard(operation)
+	if owner := d.selectStaleOwner(operation); owner != nil {
+		return owner
+	}
 	return d.selectChannel(operation, healthResponsive, nil, d.isUrgent(operation))
 }
 

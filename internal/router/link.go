@@ -94,6 +94,8 @@ type link struct {
 	servesOtherShard bool
 	// isAccused is the verdict on a peer. isStandIn is true if a gateway was dialed in place of another.
 	isAccused, isStandIn bool
+	// isQueued is true until dialQueuedNodes has started the first dial.
+	isQueued bool
 	// connectError is why the latest connection or dial ended. It is nil while the link is open.
 	connectError error
 }
@@ -122,10 +124,15 @@ func (l *link) computeHealth() health {
 }
 
 func (m *monitor) addLink(linkRole role, member wire.Member) *link {
+	l := m.addUndialedLink(linkRole, member)
+	m.dial(l)
+	return l
+}
+
+func (m *monitor) addUndialedLink(linkRole role, member wire.Member) *link {
 	l := &link{condition: condition{role: linkRole}, member: member}
 	l.queue.Sender = &linkSender{m, l}
 	m.links = append(m.links, l)
-	m.dial(l)
 	return l
 }
 
@@ -167,6 +174,7 @@ func (m *monitor) handleHello(l *link, hello *native.Hello) error {
 		m.querySeed(l)
 	}
 	m.requestPing(l, 0)
+	m.dialQueuedNodes()
 	return nil
 }
 

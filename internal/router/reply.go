@@ -171,6 +171,11 @@ func (d *Dispatcher) selectRedirect(c *channel, operation *Operation) *channel {
 	}
 	// Another region comes first, because a region that is partitioned has no ready node.
 	target := d.selectChannel(operation, healthReady, c, true)
+	if reply.Code == frontend.RefusalStarting {
+		if c.startingUntil = d.now.Add(startingAvoidDuration); target == nil {
+			target = d.selectStaleOwner(operation)
+		}
+	}
 	if target == nil || target.throttle.IsRefused(operation.page.rank) || reply.Code == frontend.RefusalOverloaded && !target.hasSpareCapacity() {
 		return nil
 	}

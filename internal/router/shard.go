@@ -97,8 +97,7 @@ func (m *monitor) linkNodes(s *shard, placementMap *placement.Map) {
 		}
 		l := unclaimed[node.Member]
 		if l == nil {
-			l = m.addLink(roleNode, node.Member)
-			l.shard, l.region = s, m.getRegion(node.Region)
+			l = m.addNodeLink(s, node.Member)
 		}
 		nodeLinks = append(nodeLinks, l)
 		delete(unclaimed, node.Member)
@@ -110,6 +109,7 @@ func (m *monitor) linkNodes(s *shard, placementMap *placement.Map) {
 	for _, l := range unclaimed {
 		l.duty = dutyRetired
 	}
+	m.dialQueuedNodes()
 }
 
 // indexLinks must follow each change of a map or of a link's health.

@@ -45,6 +45,7 @@ func (m *monitor) tick() {
 		m.tickAt = min(m.tickAt, dueAt)
 	}
 	m.links = slices.DeleteFunc(m.links, func(l *link) bool { return l.duty == dutyRetired && l.connection == nil })
+	m.dialQueuedNodes()
 	m.updateGateways()
 	m.discover()
 	m.updatePace()
@@ -65,7 +66,7 @@ func (m *monitor) maintainLink(l *link) clock.Instant {
 	case l.duty == dutyRetired && isIdle:
 		m.disconnect(l, ErrClosed)
 		return forever
-	case l.GetState() == routing.StateWaiting && l.role == roleSeed:
+	case l.GetState() == routing.StateWaiting && l.role == roleSeed, l.isQueued:
 		return forever
 	case action == routing.ActionDial:
 		m.dial(l)

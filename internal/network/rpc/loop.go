@@ -3,17 +3,15 @@ package rpc
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"os"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.com/lodestar/internal/clock"
+	"example.com/lodestar/internal/fatal"
 )
 
 const (
@@ -70,7 +68,7 @@ func NewLoop(dial DialFunc, logger *slog.Logger) *Loop {
 // Do implements Env. After Close it returns without running callback. A panic
 // in a turn ends the process.
 func (l *Loop) Do(callback func()) {
-	defer exitOnPanic()
+	defer fatal.ExitOnPanic()
 	if !l.mutex.TryLock() {
 		l.waitingCount.Add(1)
 		l.mutex.Lock()
@@ -84,15 +82,6 @@ func (l *Loop) Do(callback func()) {
 	}
 	// Not deferred: after a panic, no other turn may see the broken state.
 	l.mutex.Unlock()
-}
-
-// exitOnPanic does what the runtime does for an unrecovered panic. A caller that
-// recovers, such as net/http, would leave a live process whose mutex is never unlocked.
-func exitOnPanic() {
-	if cause := recover(); cause != nil {
-		fmt.Fprintf(os.Stderr, "panic: %v\n\n%s", cause, debug.Stack())
-		os.Exit(2)
-	}
 }
 
 // DoRequest implements Env.
