@@ -26,6 +26,13 @@ type clusterNode struct {
 	id, host string
 	port     int
 	ranges   []*slotRange
+	// primary is nil unless the node is one of its replicas, which have no ranges.
+	primary  *clusterNode
+	replicas []*clusterNode
+}
+
+func (n *clusterNode) listWithReplicas() []*clusterNode {
+	return append([]*clusterNode{n}, n.replicas...)
 }
 
 type slotRange struct {
@@ -157,8 +164,10 @@ func (c *connection) handleCluster(arguments [][]byte) []byte {
 func (t *topology) encodeSlots() []byte {
 	output := appendArrayHeader(nil, len(t.ranges))
 	for _, slots := range t.ranges {
-		output = appendInteger(appendInteger(appendArrayHeader(output, 3), slots.first), slots.last)
-		output = appendBulk(appendInteger(appendBulk(appendArrayHeader(output, 3), slots.node.host), slots.node.port), slots.node.id)
+		output = appendInteger(appendInteger(appendArrayHeader(output, 3+len(slots.node.replicas)), slots.first), slots.last)
+		for _, node := range slots.node.listWithReplicas() {
+			output = appendBulk(appendInteger(appendBulk(appendArrayHeader(output, 3), node.host), node.port), node.id)
+		}
 	}
 	return output
 }
@@ -171,22 +180,29 @@ func (t *topology) encodeShards(protocol protocolVersion) []byte {
 		for _, slots := range s.ranges {
 			output = appendInteger(appendInteger(output, slots.first), slots.last)
 		}
-		output = protocol.appendMapHeader(appendArrayHeader(appendBulk(output, "nodes"), 1), 7)
-		output = appendInteger(appendBulks(output, "id", s.id, "port"), s.port)
-		output = appendInteger(appendBulks(output, "ip", s.host, "endpoint", s.host, "role", "master", "replication-offset"), 0)
-		output = appendBulks(output, "health", "online")
+		output = appendArrayHeader(appendBulk(output, "nodes"), 1+len(s.replicas))
+		role := "master"
+		for _, node := range s.listWithReplicas() {
+			output = appendInteger(appendBulks(protocol.appendMapHeader(output, 7), "id", node.id, "port"), node.port)
+			output = appendInteger(appendBulks(output, "ip", node.host, "endpoint", node.host, "role", role, "replication-offset"), 0)
+			output, role = appendBulks(output, "health", "online"), "replica"
+		}
 	}
 	return output
 }
 
 func (t *topology) formatNodes() (text []byte) {
-	flags := "myself,master"
+	ownFlag := "myself,"
 	for _, s := range t.nodes {
-		text = fmt.Appendf(text, "%s %s:%d@0 %s - 0 0 %d connected", s.id, s.host, s.port, flags, t.epoch)
+		role, primaryID := "master", "-"
+		if s.primary != nil {
+			role, primaryID = "slave", s.primary.id
+		}
+		text = fmt.Appendf(text, "%s %s:%d@0 %s%s %s 0 0 %d connected", s.id, s.host, s.port, ownFlag, role, primaryID, t.epoch)
 		for _, slots := range s.ranges {
 			text = fmt.Appendf(text, " %d-%d", slots.first, slots.last)
 		}
-		text, flags = append(text, '\n'), "master"
+		text, ownFlag = append(text, '\n'), ""
 	}
 	return text
 }

@@ -127,11 +127,13 @@ func TestClientsFollowEndpointWeights(t *testing.T) {
 		counts[client.readReply()]++
 	}
 	light, heavy := "[h :1 "+getNodeID("a")+"]", "[h :3 "+getNodeID("c")+"]"
-	lightCount, heavyCount := counts["[[:0 :0 "+heavy+"] [:1 :16383 "+light+"]]"], counts["[[:0 :0 "+light+"] [:1 :16383 "+heavy+"]]"]
+	lightCount, heavyCount := counts["[[:0 :16383 "+light+" "+heavy+"]]"], counts["[[:0 :16383 "+heavy+" "+light+"]]"]
 	// The bounds are 6.5 standard deviations from 150.
 	if lightCount+heavyCount != 600 || lightCount < 80 || lightCount > 220 {
 		t.Errorf("clients by slot map = %v, expected about 150 for a and 450 for c", counts)
 	}
+	client.send("CLUSTER SHARDS", "CLUSTER NODES")
+	client.expect("[[slots [:0 :16383] nodes [[... role master ...] [... role replica ...]]]]", "...@0 slave ...")
 }
 
 func TestShedConnectionEndsAfterItsReplies(t *testing.T) {

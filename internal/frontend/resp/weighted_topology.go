@@ -13,7 +13,7 @@ import (
 
 // newWeightedTopology sends the client of conn to one endpoint, so that its page stays one
 // message. Each endpoint gets clients in proportion to its weight. Every other one with a weight
-// gets one slot, because clients fail over only to nodes that their slot map names.
+// is its replica, because clients fail over only to nodes that their slot map names.
 // If no endpoint has a weight, this process takes all slots.
 func newWeightedTopology(epoch uint64, endpoints []frontend.Endpoint, self wire.Member, conn net.Conn) *topology {
 	ownNode := newOwnNode(self, conn.LocalAddr().String())
@@ -37,14 +37,12 @@ func newWeightedTopology(epoch uint64, endpoints []frontend.Endpoint, self wire.
 			chosen, lowestScore = target, score
 		}
 	}
-	slot := 0
 	for _, target := range candidates {
 		if target != chosen {
-			t.addRange(slot, slot, target)
-			slot++
+			target.primary, chosen.replicas = chosen, append(chosen.replicas, target)
 		}
 	}
-	t.addRange(slot, keyspace.SlotCount-1, chosen)
+	t.addRange(0, keyspace.SlotCount-1, chosen)
 	return t
 }
 
