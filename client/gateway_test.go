@@ -10,7 +10,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/frontend/native"
+	"example.com/lodestar/internal/placement"
 )
 
 // gatewayFleet has two regions of two nodes, and the gateways r0-10, r0-11, r0-12 and r1-10.
@@ -204,4 +206,34 @@ func TestNoReadIsRefusedWhenEveryGatewayDiesAtOnce(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestReadsOfAShardAvoidAGatewayThatCannotServeIt(t *testing.T) {
+	for _, code := range []frontend.RefusalCode{frontend.RefusalNoRoute, frontend.RefusalStarting} {
+		synctest.Test(t, func(t *testing.T) {
+			sharded := startShardedFleet(t)
+			f := &gatewayFleet{virtualFleet: sharded.virtualFleet, keys: sharded.keys[:]}
+			for index := range 2 {
+				f.addNode("r0", 10+index)
+				f.weights[index].Store(100)
+			}
+			f.gateways = f.nodes[len(f.nodes)-2:]
+			for _, node := range f.nodes {
+				node.server.GetGateways = f.listGateways
+				node.server.GetShardPlacement = func(index int) *placement.Map { return sharded.maps[index].Load() }
+			}
+			var refusedCount atomic.Int64
+			f.gateways[0].SetInterceptor(func(request *frontend.Request) (frontend.Result, bool) {
+				isRefused := string(request.Key) == f.keys[1]
+				if isRefused {
+					refusedCount.Add(1)
+				}
+				return frontend.Result{Status: frontend.StatusRefused, Code: code}, isRefused
+			})
+			countByServer, _ := readPages(t, f.connectClient(Options{}), f.keys, 10*time.Millisecond, 3*time.Second)
+			if count := refusedCount.Load(); count == 0 || count > 10 || countByServer[f.gateways[0].name] < 100 {
+				t.Errorf("%v: the gateway refused %d reads and another shard was read from %v, expected 1 to 10 and both gateways", code, count, countByServer)
+			}
+		})
+	}
 }

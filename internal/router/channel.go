@@ -28,6 +28,8 @@ type channel struct {
 	hedgeCursor, rerouteCursor, limitCursor uint64
 	// hedgesResumeAt is in the future while the node refuses reads for the origin's budget.
 	hedgesResumeAt clock.Instant
+	// lacksShardUntil holds, by shard index, the time until which reads avoid a gateway.
+	lacksShardUntil map[uint8]clock.Instant
 	// startingUntil is in the future after the node has refused a request as starting.
 	startingUntil clock.Instant
 	// The resident reads that can still expire have IDs from residentCursor up to residentEndID.

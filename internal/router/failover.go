@@ -109,6 +109,9 @@ func (d *Dispatcher) hasChannel(s *routeTable, level health) bool {
 func (d *Dispatcher) selectChannel(operation *Operation, level health, excluded *channel, isUrgent bool) *channel {
 	if d.topology.gatewayHealth >= level {
 		if target := d.selectGateway(operation.page.sequence, excluded); target != nil {
+			if target.lacksShard(operation, d.now) {
+				return cmp.Or(d.findGatewayWithShard(operation, excluded), target)
+			}
 			return target
 		}
 	}

@@ -1,12 +1,19 @@
 package router
 
 import (
+	"time"
+
+	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/flow"
+	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/network/routing"
 )
 
 // loadWeightShift divides a gateway's weight by 4 for each level of flow.Load.
 const loadWeightShift = 2
+
+// shardAvoidDuration is how long a shard's reads avoid a gateway that has had no route to it, or no head of it.
+const shardAvoidDuration = time.Second
 
 func (c *channel) getWeight() uint64 {
 	return (uint64(c.status.Weight)<<16 + 1<<8) >> (loadWeightShift * min(c.status.Load, 2))
@@ -32,6 +39,40 @@ func (d *Dispatcher) selectGateway(sequence uint32, excluded *channel) *channel 
 		point -= c.getWeight()
 	}
 	return nil
+}
+
+func (c *channel) lacksShard(operation *Operation, now clock.Instant) bool {
+	if len(c.lacksShardUntil) == 0 || !operation.isRead() {
+		return false
+	}
+	until, isAvoided := c.lacksShardUntil[operation.shardIndex]
+	return isAvoided && now < until
+}
+
+// findGatewayWithShard returns a choice other than excluded that does not lack the shard of operation, or nil.
+func (d *Dispatcher) findGatewayWithShard(operation *Operation, excluded *channel) *channel {
+	for offset := range uint32(len(d.gateways)) {
+		if c := d.gateways[(operation.page.sequence+offset)%uint32(len(d.gateways))]; c != excluded && !c.lacksShard(operation, d.now) {
+			return c
+		}
+	}
+	return nil
+}
+
+// selectShardRedirect returns another gateway if d.reply says that c, which stays ready for the other shards, cannot serve that of operation.
+func (d *Dispatcher) selectShardRedirect(c *channel, operation *Operation) *channel {
+	if code := d.reply.Code; d.topology.shardCount == 1 || !operation.isRead() || code != frontend.RefusalNoRoute && code != frontend.RefusalStarting {
+		return nil
+	}
+	if c.lacksShardUntil == nil {
+		c.lacksShardUntil = map[uint8]clock.Instant{}
+	}
+	c.lacksShardUntil[operation.shardIndex] = d.now.Add(shardAvoidDuration)
+	// A shard without a ready node would delay the other keys of the page as long again.
+	if d.now.Sub(operation.page.startedAt) >= unreadyShardTimeout/2 {
+		return nil
+	}
+	return d.findGatewayWithShard(operation, c)
 }
 
 // findStandbyGateway returns any responsive gateway other than excluded, or nil. One that

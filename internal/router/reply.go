@@ -155,7 +155,7 @@ func (d *Dispatcher) selectRedirect(c *channel, operation *Operation) *channel {
 	case c.role == roleGateway:
 		// A ready gateway with spare capacity has already tried the other regions.
 		if c.status.IsReady && (reply.Code != frontend.RefusalOverloaded || c.hasSpareCapacity()) {
-			return nil
+			return d.selectShardRedirect(c, operation)
 		}
 	case reply.Code == frontend.RefusalNoOrigin && !operation.isRead():
 		s := d.locateShard(operation)
