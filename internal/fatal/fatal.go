@@ -7,7 +7,7 @@ import (
 	"runtime/debug"
 )
 
-// ExitOnPanic, when deferred, does what the runtime does for an unrecovered panic. It is for code that holds a shared
+// ExitOnPanic is deferred, and does what the runtime does for an unrecovered panic. It is for code that holds a shared
 // mutex in its caller's goroutine. A caller that recovers, such as net/http, would leave a live process with that mutex locked.
 func ExitOnPanic() {
 	if cause := recover(); cause != nil {
