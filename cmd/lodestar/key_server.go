@@ -133,7 +133,7 @@ func (s *keyServer) attachNode(node frontend.Node, tlsBytes int64, options resp.
 		ConstLabels: prometheus.Labels{"identity": node.GetIdentity()},
 	}).Set(1)
 	options.Connections = quota.NewConnectionTable(bufferLimit, p.Fleet.GetMaxConnections(p.Self.Role))
-	options.Connections.TLSBytes = tlsBytes
+	options.Connections.TLSBytes, options.Connections.MaxCount = tlsBytes, p.DescriptorLimit.MaxClientCount
 	p.HTTPListener = httpapi.Attach(p.HTTPServer, p.Mux, p.HTTPListener, httpapi.Options{
 		Node: node, BufferLimit: bufferLimit, Authenticator: p.Authenticator, Shedder: options.Shedder, Connections: options.Connections,
 	})

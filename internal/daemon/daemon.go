@@ -77,6 +77,8 @@ type Process struct {
 	dropCounts       *prometheus.CounterVec
 	// Roles and clients do not wait for each other's handshakes.
 	rpcHandshaker, clientHandshaker *transport.Handshaker
+	// DescriptorLimit is shared by the HTTP and RESP ports.
+	DescriptorLimit *transport.DescriptorLimit
 }
 
 // StartServer is Start for the process of role that the config file lists as name.
@@ -99,7 +101,7 @@ func Start(options Options, fleet *config.Fleet, self config.Process) (p *Proces
 		Fleet: fleet, Self: self, DataDirectory: cmp.Or(options.DataDir, filepath.Join(fleet.GetDataRoot(), self.Name)),
 		Registry: prometheus.NewRegistry(), Mux: http.NewServeMux(), options: options,
 		peers:         peerConnections{accepted: map[connectionID]*peerConnection{}, dialed: map[connectionID]*peerConnection{}},
-		rpcHandshaker: transport.NewHandshaker(), clientHandshaker: transport.NewHandshaker(),
+		rpcHandshaker: transport.NewHandshaker(), clientHandshaker: transport.NewHandshaker(), DescriptorLimit: transport.ReadDescriptorLimit(),
 	}
 	p.Logger = logging.NewServerLogger(options.Options, p.Registry).With("process", self.Name)
 	if p.credentials, err = LoadCredentials(fleet, self.Role, self.Host, p.Logger); err != nil {

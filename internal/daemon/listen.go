@@ -105,6 +105,7 @@ func (p *Process) listenForClients(portName, address string, options transport.O
 	if err != nil {
 		return nil, fmt.Errorf("%s port: %w", portName, err)
 	}
+	options.DescriptorLimit = p.DescriptorLimit
 	if p.Fleet.Clients.TLS {
 		options.GetTLSConfig, options.Handshaker, options.HasBufferLimit = p.credentials.GetClientTLSConfig, p.clientHandshaker, p.options.ClientBufferLimit != nil
 	}
@@ -115,6 +116,9 @@ func (p *Process) newListener(portName string, tcp *net.TCPListener, options tra
 	options.HandshakeTimeout, options.MaxHandshakeCount = handshakeTimeout, maxHandshakeCount
 	if limit := p.options.ClientBufferLimit; limit != nil {
 		options.MaxHandshakeCount = min(maxHandshakeCount, int(limit.GetLimitBytes()/bufferBytesPerHandshake))
+	}
+	if limit := options.DescriptorLimit; limit != nil {
+		options.MaxHandshakeCount = min(options.MaxHandshakeCount, limit.MaxHandshakeCount)
 	}
 	options.OnDrop = func(reason string, peer net.Addr, cause error) { p.reportDrop(portName, reason, peer, cause) }
 	return transport.NewListener(tcp, options)

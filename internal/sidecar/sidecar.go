@@ -52,19 +52,20 @@ const (
 
 // process holds the parts of a running sidecar.
 type process struct {
-	options  *Options
-	plan     gateway.MemoryPlan
-	logger   *slog.Logger
-	registry *prometheus.Registry
-	traffic  *traffic.Recorder
-	secrets  *secretFiles
-	driver   *router.Driver
-	node     *gateway.Sidecar
+	descriptorLimit *transport.DescriptorLimit
+	options         *Options
+	plan            gateway.MemoryPlan
+	logger          *slog.Logger
+	registry        *prometheus.Registry
+	traffic         *traffic.Recorder
+	secrets         *secretFiles
+	driver          *router.Driver
+	node            *gateway.Sidecar
 }
 
 // Run serves until ctx ends, and then answers what is pending. It sets the Go runtime's limits.
 func Run(ctx context.Context, options *Options) error {
-	p := &process{options: options, registry: prometheus.NewRegistry(), traffic: traffic.NewRecorder(nil), secrets: newSecretFiles(options)}
+	p := &process{options: options, registry: prometheus.NewRegistry(), traffic: traffic.NewRecorder(nil), secrets: newSecretFiles(options), descriptorLimit: transport.ReadDescriptorLimit()}
 	if err := errors.Join(options.check(), p.secrets.loadFiles()); err != nil {
 		return err
 	}
@@ -133,9 +134,9 @@ func (p *process) registerMetrics() {
 		func() float64 { return float64(p.driver.Router.GetStatistics().HedgeCount) })
 }
 
-// wrapListener sets no limit, because the servers apply that of their memory.
+// wrapListener limits only the descriptors, because the servers apply the limit of their memory.
 func (p *process) wrapListener(source net.Listener) net.Listener {
-	return transport.NewListener(source, transport.Options{MaxConnectionCount: math.MaxInt, OnDrop: func(_ string, _ net.Addr, cause error) {
+	return transport.NewListener(source, transport.Options{MaxConnectionCount: math.MaxInt, DescriptorLimit: p.descriptorLimit, OnDrop: func(_ string, _ net.Addr, cause error) {
 		p.logger.Warn("cannot accept a connection", "address", source.Addr(), "error", cause)
 	}})
 }
@@ -143,6 +144,7 @@ func (p *process) wrapListener(source net.Listener) net.Listener {
 func (p *process) serve(ctx context.Context, respListener, httpListener net.Listener) error {
 	bufferLimit, shedder := frontend.NewBufferLimit(p.plan.ClientBytes), new(flow.Shedder)
 	connections := quota.NewConnectionTable(bufferLimit, math.MaxInt)
+	connections.MaxCount = p.descriptorLimit.MaxClientCount
 	httpServer, mux := daemon.NewHTTPServer(p.logger), http.NewServeMux()
 	mux.Handle("GET /healthz", daemon.NewCheckHandler(func() error { return nil }))
 	mux.Handle("GET /readyz", daemon.NewCheckHandler(p.node.CheckReady))

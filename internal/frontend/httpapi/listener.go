@@ -76,7 +76,7 @@ func refuseOverflow(next http.HandlerFunc) http.HandlerFunc {
 			return
 		}
 		writeFailure(writer, &frontend.Result{Status: frontend.StatusRefused, RetryAfter: time.Second, Reason: fmt.Sprintf(
-			"too many connections: this node's buffer memory and max_connections allow at most %d", c.listener.port.GetMaxCount(c.getFixedBytes()))})
+			"too many connections: this node's buffer memory, RLIMIT_NOFILE and max_connections allow at most %d", c.listener.port.GetMaxCount(c.getFixedBytes()))})
 	}
 }
 

@@ -3,6 +3,7 @@ package quota
 import (
 	"cmp"
 	"container/list"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,8 @@ type ConnectionTable struct {
 	maxPortCount int
 	// TLSBytes is the memory outside the limit that is planned for TLS. Set it before the first connection.
 	TLSBytes int64
+	// MaxCount bounds the connections of all ports together. It may be lowered before the first connection.
+	MaxCount int
 	// ReadClock may be replaced before the first connection.
 	ReadClock func() clock.Instant
 
@@ -43,7 +46,7 @@ type ConnectionTable struct {
 
 // NewConnectionTable returns a table that admits up to maxPortCount connections on each port, as far as limit allows.
 func NewConnectionTable(bufferLimit *frontend.BufferLimit, maxPortCount int) *ConnectionTable {
-	return &ConnectionTable{bufferLimit: bufferLimit, maxPortCount: maxPortCount, ReadClock: clock.Now}
+	return &ConnectionTable{bufferLimit: bufferLimit, maxPortCount: maxPortCount, MaxCount: math.MaxInt, ReadClock: clock.Now}
 }
 
 // ComputeTLSCharge returns the part of a connection's largest TLS memory, maxBytes, that it reserves in the limit. The rest
@@ -88,7 +91,7 @@ func (p *Port) Admit(size int, onEvict func()) *Slot {
 			return nil
 		}
 	}
-	if !t.makeRoom(now, size) && p.count >= reservedConnectionCount {
+	if hasRoom := t.makeRoom(now, size) && t.freeSlot(now); !hasRoom && p.count >= reservedConnectionCount {
 		return nil
 	}
 	t.bufferLimit.ChargeConnections(size)
@@ -99,7 +102,9 @@ func (p *Port) Admit(size int, onEvict func()) *Slot {
 }
 
 // GetMaxCount returns the limit on the port's connections, if each has size bytes.
-func (p *Port) GetMaxCount(size int) int { return min(p.Table.maxPortCount, p.MaxBytes/size) }
+func (p *Port) GetMaxCount(size int) int {
+	return min(p.Table.maxPortCount, p.Table.MaxCount, p.MaxBytes/size)
+}
 
 // MakeRoom evicts connections, as far as it can, until an admitted one can grow by size bytes.
 func (t *ConnectionTable) MakeRoom(size int) {
@@ -110,6 +115,16 @@ func (t *ConnectionTable) MakeRoom(size int) {
 
 func (t *ConnectionTable) makeRoom(now clock.Instant, size int) bool {
 	for t.bufferLimit.GetAvailableConnectionBytes() < int64(size) {
+		if !t.evictSlot(now, nil) {
+			return false
+		}
+	}
+	return true
+}
+
+// freeSlot evicts connections until there are fewer than MaxCount.
+func (t *ConnectionTable) freeSlot(now clock.Instant) bool {
+	for t.unauthenticated.Len()+t.authenticated.Len() >= t.MaxCount {
 		if !t.evictSlot(now, nil) {
 			return false
 		}

@@ -65,7 +65,7 @@ func (s *Server) getMaxConnectionCount(socket net.Conn) int {
 }
 
 func (s *Server) explainLimit(socket net.Conn) []byte {
-	return appendErrorf(nil, "ERR max number of clients reached: %d are connected, and this node's buffer memory and max_connections allow at most %d",
+	return appendErrorf(nil, "ERR max number of clients reached: %d are connected, and this node's buffer memory, RLIMIT_NOFILE and max_connections allow at most %d",
 		s.connectionCount.Load(), s.getMaxConnectionCount(socket))
 }
 

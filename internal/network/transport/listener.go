@@ -32,6 +32,8 @@ const (
 type Options struct {
 	// MaxConnectionCount bounds the open connections. It is required.
 	MaxConnectionCount int
+	// DescriptorLimit is set for a client port. At that limit, further connections wait in the kernel's queue.
+	DescriptorLimit *DescriptorLimit
 	// IdleTimeout closes a connection that sends nothing. It is 0 if the protocol's server does that.
 	IdleTimeout time.Duration
 	// OnDrop reports a connection that the listener closed. It is required.
@@ -78,7 +80,7 @@ func (l *Listener) Close() error { return errors.Join(l.source.Close(), l.Queue.
 
 func (l *Listener) acceptSockets() {
 	for acceptIndex := uint64(0); ; acceptIndex++ {
-		accepted, err := l.source.Accept()
+		accepted, err := l.acceptWithinLimit()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -97,6 +99,24 @@ func (l *Listener) acceptSockets() {
 			l.registerHandshake(s)
 			go l.secureSocket(s)
 		}
+	}
+}
+
+// acceptWithinLimit reserves the connection's descriptor, until releaseDescriptor.
+func (l *Listener) acceptWithinLimit() (net.Conn, error) {
+	if limit := l.options.DescriptorLimit; limit != nil && limit.sockets.Acquire(l.ctx, 1) != nil {
+		return nil, net.ErrClosed
+	}
+	accepted, err := l.source.Accept()
+	if err != nil {
+		l.releaseDescriptor()
+	}
+	return accepted, err
+}
+
+func (l *Listener) releaseDescriptor() {
+	if limit := l.options.DescriptorLimit; limit != nil {
+		limit.sockets.Release(1)
 	}
 }
 

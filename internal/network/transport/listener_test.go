@@ -197,3 +197,31 @@ func TestIdleConnectionIsClosed(t *testing.T) {
 	server := startEchoServer(t, func(options *Options) { options.IdleTimeout, options.GetTLSConfig = 20*time.Millisecond, nil })
 	server.expectDrop(server.dialTCP(), DropIdle, "")
 }
+
+func TestPortsShareTheDescriptorLimit(t *testing.T) {
+	limit := newDescriptorLimit(8)
+	setLimit := func(options *Options) { options.DescriptorLimit, options.GetTLSConfig = limit, nil }
+	first, second := startEchoServer(t, setLimit), startEchoServer(t, setLimit)
+	expectEcho := func(conn net.Conn) net.Conn {
+		_, err := conn.Write([]byte{1})
+		requireNoError(t, err)
+		_, err = io.ReadFull(conn, make([]byte, 1))
+		requireNoError(t, err)
+		return conn
+	}
+	for range 10 { // Each round needs the descriptors of the previous one.
+		conns := []net.Conn{expectEcho(second.dialTCP()), expectEcho(first.dialTCP()), expectEcho(first.dialTCP())}
+		if limit.sockets.TryAcquire(2) {
+			t.Fatal("2 of 4 descriptors are available beside 3 connections")
+		}
+		for _, conn := range conns {
+			requireNoError(t, conn.Close())
+		}
+	}
+}
+
+func TestDescriptorLimitOfTheUnitsAllowsAGatewaysDefault(t *testing.T) {
+	if limit := newDescriptorLimit(65536); limit.MaxClientCount < 50000 || limit.MaxHandshakeCount != 1024 {
+		t.Errorf("limit = %+v, expected at least 50,000 clients and 1,024 handshakes", limit)
+	}
+}

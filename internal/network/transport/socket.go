@@ -12,6 +12,7 @@ type socket struct {
 	listener *Listener
 	// silentCheckCount counts the idle checks since the last read.
 	silentCheckCount atomic.Int32
+	isClosed         atomic.Bool
 	// isAwaitingPeer is true before the handshake, and during each Read of it.
 	isAwaitingPeer atomic.Bool
 	isInHandshake  bool
@@ -41,5 +42,8 @@ func (s *socket) Close() error {
 	l.mutex.Lock()
 	delete(l.sockets, s)
 	l.mutex.Unlock()
+	if !s.isClosed.Swap(true) {
+		defer l.releaseDescriptor()
+	}
 	return s.Conn.Close()
 }
