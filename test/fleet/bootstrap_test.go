@@ -256,3 +256,13 @@ func TestBootstrapRefusesADatabaseThatAFleetHasUsed(t *testing.T) {
 	f.expectValue("price:{1}", "12")
 	f.expectBudget(200)
 }
+
+func TestOriginWithoutAStoreGivesCommandsItsReason(t *testing.T) {
+	f := newEmptyFleet(t, emptyFleetOptions{shardCount: 1, originCount: 1})
+	token, origin := f.runCommand("credentials", "add", "admin", "--access=admin"), f.machines[0]
+	f.launchMachines(origin)
+	f.waitForStatus(origin, "GET /readyz", "", http.StatusServiceUnavailable)
+	if code, body := f.sendRequest(origin, "POST /v1/warm", strings.TrimSpace(token)); code != http.StatusServiceUnavailable || !strings.Contains(body, "lodestar bootstrap") {
+		t.Errorf("the reply is %d %q, expected 503 with the reason", code, body)
+	}
+}

@@ -261,3 +261,14 @@ func TestErrorOfAListWithTooManyRowsOutsideItsFilterExpires(t *testing.T) {
 		return string(f.backend.ReadRows([][]byte{[]byte("live:{2}")}, skipReservation)[0].Row.Value) == formatVariants(20)
 	})
 }
+
+// From PostgreSQL 18, a unique index can be a GiST, which has no order. Earlier versions have only the exclusion constraint.
+func TestListDoesNotUseTheIndexOfATemporalKey(t *testing.T) {
+	f := startFleet(t, `CREATE EXTENSION btree_gist; CREATE TABLE price (id int PRIMARY KEY, product_id int NOT NULL, period int4range NOT NULL);
+		DO $$BEGIN EXECUTE 'ALTER TABLE price ADD ' || CASE WHEN current_setting('server_version_num')::int >= 180000
+			THEN 'UNIQUE (product_id, period WITHOUT OVERLAPS)' ELSE 'EXCLUDE USING gist (product_id WITH =, period WITH &&)' END; END$$;
+		INSERT INTO price VALUES (1, 1, '[1,2)'), (2, 1, '[2,3)')`,
+		config.PostgresTable{Keys: "prices:<product_id>", Table: "price", List: "price:<id>"})
+	f.expectQueryResult(`SELECT count(*)::text FROM pg_indexes WHERE tablename = 'price' AND indexdef LIKE '%btree (product_id)'`, "1")
+	f.expectValue("prices:1", `["price:1","price:2"]`)
+}

@@ -149,7 +149,7 @@ const indexesQuery = `
 SELECT coalesce((SELECT oid FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')), indexrelid)::int8 AS id,
 	(SELECT quote_ident(relname) FROM pg_class WHERE oid = indexrelid) AS name, indisprimary AS isPrimary, indcheckxmin AS checksXmin, ` + indexSignature + ` AS signature,
 	indoption::int2[] AS options, ROW(indcollation, ARRAY(SELECT (SELECT opcfamily FROM pg_opclass WHERE oid = class_id) FROM unnest(indclass::oid[]) AS class_id))::text AS comparison,
-	` + isIdentityIndex + ` AS isIdentity,
+	` + isIdentityIndex + ` AS isIdentity, NOT ` + isBTree + ` AS isUnordered,
 	ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1]) ORDER BY array_position(indkey, attnum)) AS columns,
 	CASE WHEN c.oid = root.id THEN (SELECT json_object_agg(o.name, o) FROM (` + orderingsQuery + `) o) END AS orderings,
 	CASE WHEN indpred IS NOT NULL THEN (SELECT to_json(p) FROM (` + predicateQuery + `) p) END AS predicate

@@ -65,7 +65,7 @@ func (f *Family) findListIndex() *Index {
 		isUnordered := func(field Field) bool {
 			return !slices.Contains(index.Columns[:len(parents)], field.Name) || !index.Orderings[field.Name].isExact(field.baseType)
 		}
-		if len(index.Columns) >= len(parents) && !slices.ContainsFunc(parents, isUnordered) && (index.Predicate == nil || f.impliesPredicate(&index)) {
+		if !index.IsUnordered && len(index.Columns) >= len(parents) && !slices.ContainsFunc(parents, isUnordered) && (index.Predicate == nil || f.impliesPredicate(&index)) {
 			return &index
 		}
 	}

@@ -97,6 +97,8 @@ type Index struct {
 	// Comparison identifies the collations and operator families of Columns. Options has the bits for DESC and NULLS FIRST of each.
 	Comparison string
 	Options    []int
+	// IsUnordered is set for the GiST of a temporal key. Its last column is a range, so it is no key's unique index.
+	IsUnordered bool
 	// ChecksXmin is set if the planner ignores the index while a transaction older than its catalog row is open.
 	ChecksXmin bool
 	// Orderings is keyed by Columns. It is nil for the index of a partition.
