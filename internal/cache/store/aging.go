@@ -14,14 +14,28 @@ const (
 	readsPerAgingStep = 1 << 14
 )
 
-// ageByReads performs one step of aging if enough reads have passed. Further reads earn no
+// ageByReads earns the credit of one step if enough reads have passed. Further reads earn no
 // credit, because a burst of writes would spend it all and erase every frequency.
 func (s *segment) ageByReads() {
-	if readCount := s.readCount.Load(); readCount-s.policy.agedReadCount >= readsPerAgingStep {
-		s.policy.agedReadCount = readCount
-		// The reads are those of all segments, so each gets the credit of its share of the entries.
+	readCount, agedCount := s.readCount.Load(), s.agedReadCount.Load()
+	if readCount >= agedCount+readsPerAgingStep && s.agedReadCount.CompareAndSwap(agedCount, readCount) {
+		s.addAgingCredit(readsPerAgingStep * agingPerRead)
+	}
+}
+
+// addAgingCredit ages all segments alike, so that their frequencies stay comparable. The others spend their shares at their next credit or Rebalance.
+func (s *segment) addAgingCredit(credit uint64) {
+	s.earnedAgingCredit.Add(credit)
+	s.spendAgingCredit()
+}
+
+// spendAgingCredit spends the part of the store's new credit that is the segment's share of the entries.
+func (s *segment) spendAgingCredit() {
+	earnedCredit := s.earnedAgingCredit.Load()
+	if credit := int64(earnedCredit - s.policy.spentAgingCredit); credit >= int64(agingPerEntry*len(s.segments)) {
+		s.policy.spentAgingCredit = earnedCredit
 		entryCount := s.entryCount.Load()
-		s.advanceAging(int(min(readsPerAgingStep*agingPerRead*entryCount/max(s.countEntries(), 1), entryCount*agingPerEntry)))
+		s.advanceAging(int(min(credit*entryCount/max(s.countEntries(), 1), entryCount*agingPerEntry)))
 	}
 }
 

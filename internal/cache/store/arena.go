@@ -61,6 +61,8 @@ type arena struct {
 	// collapsedBytes is the prefix of the pages that collapseTouchedPages has passed.
 	collapsedBytes int
 
+	// leafPages lists the pages of leaves that are not retired, for sampling.
+	leafPages []int32
 	// A page of leaves is reused only after the reads that could store to it.
 	retiredPages  []int32
 	retiredShards shardSet
@@ -174,6 +176,9 @@ func (a *arena) addPage(id classID) {
 	a.cellSizes[pageIndex] = uint16(class.cellBytes)
 	class.freeCount += class.cellsPerPage
 	a.linkPage(pageIndex)
+	if id == leafClass {
+		a.leafPages = append(a.leafPages, int32(pageIndex))
+	}
 }
 
 func (a *arena) linkPage(pageIndex int) {
@@ -219,6 +224,8 @@ func (a *arena) releasePage(pageIndex int) {
 		a.pushFreePage(int32(pageIndex))
 		return
 	}
+	index := slices.Index(a.leafPages, int32(pageIndex))
+	a.leafPages = slices.Delete(a.leafPages, index, index+1)
 	a.retiredPages, a.retiredShards = append(a.retiredPages, int32(pageIndex)), allShards
 	a.collectRetiredPages()
 }

@@ -9,7 +9,7 @@ import (
 
 // journal/decisions/store.md has the hit ratios of other values of these constants.
 const (
-	// sampleSize is the number of entries of which the least valuable is evicted.
+	// sampleSize is the number of sampled entries per victim.
 	sampleSize = 32
 	// maxSpeculativeBuckets bounds the search for an entry that was never read.
 	maxSpeculativeBuckets = 16
@@ -19,16 +19,16 @@ const (
 // policy is the state of eviction: sampled LFU with aging and a history of
 // evicted keys.
 type policy struct {
-	evictionSweep, speculativeSweep, agingSweep sweep
+	speculativeSweep, agingSweep    sweep
+	victimSampler, frequencySampler sampler
 
-	// Victims are selected in groups, so that the cache misses of their cells overlap.
+	// queue has the least valuable entries of one sample, the lowest score last.
 	queue       [victimQueueSize]queuedVictim
 	queuedCount int
 
 	agingCredit int
-	// agedReadCount is the part of common.readCount that has caused aging.
-	agedReadCount uint64
-	hasHistory    bool
+	// spentAgingCredit is the part of common.earnedAgingCredit of which the segment has spent its share.
+	spentAgingCredit uint64
 }
 
 // sweep is a cursor that cycles through every bucket of the live tables. It
@@ -91,26 +91,41 @@ func newVictim(isSpeculative bool) victim {
 // evictEntry evicts the least valuable entry of a sample, and reports whether
 // it found one.
 func (s *segment) evictEntry(isSpeculative bool) bool {
-	if entryCount := s.entryCount.Load(); entryCount == 0 || entryCount == 1 && s.pinned != noCell {
-		return false
+	if !isSpeculative {
+		return s.evictUpTo(maxFrequency)
 	}
-	if isSpeculative {
-		best := newVictim(true)
-		for count := 0; count < maxSpeculativeBuckets && !best.isFinal(); count++ {
-			l, b := s.advanceSweep(&s.policy.speculativeSweep)
-			s.considerBucket(&best, l, b)
-		}
-		return s.evictVictim(best)
+	best := newVictim(true)
+	for count := 0; count < maxSpeculativeBuckets && s.hasEvictableEntry() && !best.isFinal(); count++ {
+		l, b := s.advanceSweep(&s.policy.speculativeSweep)
+		s.considerBucket(&best, l, b)
 	}
-	for {
-		if s.policy.queuedCount == 0 {
-			s.fillVictimQueue()
+	return s.evictVictim(best)
+}
+
+func (s *segment) hasEvictableEntry() bool {
+	entryCount := s.entryCount.Load()
+	return entryCount > 1 || entryCount == 1 && s.pinned == noCell
+}
+
+// evictUpTo evicts the next victim unless its frequency exceeds maxVictimFrequency, and reports whether it did.
+// The first victim of a sample is evicted even if it was read since, so that readers cannot prevent eviction.
+func (s *segment) evictUpTo(maxVictimFrequency usage) bool {
+	for s.hasEvictableEntry() {
+		isFirst := s.policy.queuedCount == 0
+		if isFirst && !s.fillVictimQueue() {
+			continue
 		}
 		s.policy.queuedCount--
-		if next := &s.policy.queue[s.policy.queuedCount]; s.isStillVictim(next) {
+		switch next := &s.policy.queue[s.policy.queuedCount]; {
+		case next.usage.getFrequency() > maxVictimFrequency:
+			if s.policy.queuedCount = 0; isFirst {
+				return false
+			}
+		case isFirst || s.isStillVictim(next):
 			return s.evictVictim(next.victim)
 		}
 	}
+	return false
 }
 
 // queuedVictim is a victim, and what was true of it when it was selected.
@@ -122,30 +137,45 @@ type queuedVictim struct {
 	usage     usage
 }
 
-// fillVictimQueue requires an entry that is not pinned.
-func (s *segment) fillVictimQueue() {
-	var cells [victimQueueSize]prefetch.Range
-	for index := range s.policy.queue {
-		best := newVictim(false)
-		for !best.isFinal() {
-			l, b := s.advanceSweep(&s.policy.evictionSweep)
-			s.considerBucket(&best, l, b)
-			b.usages &^= recentFlags
+// fillVictimQueue requires an empty queue, and reports whether its sample had an entry that is not pinned.
+func (s *segment) fillVictimQueue() bool {
+	var storage [victimQueueSize]victim
+	best, maxScore := storage[:0], math.MaxInt // by ascending score
+	for l, b := range s.sampleBuckets(&s.policy.victimSampler) {
+		for slots := b.getOccupiedSlots(); slots != 0; slots = slots.removeFirst() {
+			candidate := slot{b, slots.getFirst()}
+			score := candidate.getUsage().getScore()
+			if score >= maxScore || candidate.getCell() == s.pinned {
+				continue
+			}
+			best = best[:min(len(best)+1, victimQueueSize)]
+			index := len(best) - 1
+			for ; index > 0 && best[index-1].score > score; index-- {
+				best[index] = best[index-1]
+			}
+			if best[index] = (victim{leaf: l, slot: candidate, score: score}); len(best) == victimQueueSize {
+				maxScore = best[victimQueueSize-1].score
+			}
 		}
-		partition := best.leaf.partition
-		s.policy.queue[index] = queuedVictim{best, partition, s.partitions[partition].epoch.Load(), best.slot.getCell(), best.slot.getUsage()}
-		cells[index].Address, _ = s.getCell(best.slot.getCell())
+		if b.usages &^= recentFlags; maxScore < frequencyNeverRead.getScore() {
+			break // All are tombstones.
+		}
 	}
-	s.policy.queuedCount = victimQueueSize
-	prefetch.FirstLines(cells[:])
+	var cells [victimQueueSize]prefetch.Range
+	for index, v := range best {
+		partition := v.leaf.partition
+		s.policy.queue[len(best)-1-index] = queuedVictim{v, partition, s.partitions[partition].epoch.Load(), v.slot.getCell(), v.slot.getUsage()}
+		cells[index].Address, _ = s.getCell(v.slot.getCell())
+	}
+	s.policy.queuedCount = len(best)
+	prefetch.FirstLines(cells[:len(best)])
+	return len(best) > 0
 }
 
-// isStillVictim reports whether v is in its slot and was not read since it was
-// selected. The first victim of a group is exempt from the latter, so that
-// readers cannot prevent eviction.
+// isStillVictim reports whether v is in its slot and was not read since it was selected.
 func (s *segment) isStillVictim(v *queuedVictim) bool {
 	return s.partitions[v.partition].epoch.Load() == v.epoch && v.slot.bucket.tags[v.slot.index] != emptyTag &&
-		v.slot.getCell() == v.cell && v.cell != s.pinned && (v.slot.getUsage() <= v.usage || v == &s.policy.queue[victimQueueSize-1])
+		v.slot.getCell() == v.cell && v.cell != s.pinned && v.slot.getUsage() <= v.usage
 }
 
 // recentFlags has usageRecent for every slot of a bucket.

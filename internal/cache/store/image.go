@@ -92,7 +92,7 @@ func (s *segment) makeImage() segmentImage {
 	a.collectRetiredPages()
 	image := segmentImage{
 		GrantedPageCount: a.grantedPageCount, TouchedPageCount: a.touchedPageCount, FreePageCount: a.freePageCount, FirstFreePage: a.firstFreePage,
-		Fragmented: a.fragmented, Tables: makeTableImages(s.tables), Dropped: makeTableImages(s.dropped), HasHistory: s.policy.hasHistory,
+		Fragmented: a.fragmented, Tables: makeTableImages(s.tables), Dropped: makeTableImages(s.dropped), HasHistory: s.hasHistory.Load(),
 	}
 	for _, class := range a.classes {
 		image.Classes = append(image.Classes, classImage{FreeCount: class.freeCount, FirstPage: class.firstPage})
@@ -115,7 +115,7 @@ func makeTableImages(tables []*table) (images []tableImage) {
 }
 
 // Adopt is New for an Options.File that has not changed since the Detach that returned image. Its time does not depend
-// on the entries, apart from copying the directories. After an error, neither file nor image may be used again.
+// on the entries, apart from the directories and the page descriptors. After an error, neither file nor image may be used again.
 func Adopt(options Options, image *Image) (*Store, error) { return newStore(options, image) }
 
 func (s *Store) restoreImage(image *Image) error {
@@ -145,10 +145,16 @@ func (s *segment) restoreImage(image *segmentImage) error {
 	a.touchedPageCount = image.TouchedPageCount
 	a.collapsedBytes = a.getCollapsibleBytes()
 	a.setTouchedPageCount(image.TouchedPageCount)
-	a.freePageCount, a.firstFreePage, a.fragmented, s.policy.hasHistory = image.FreePageCount, image.FirstFreePage, image.Fragmented, image.HasHistory
+	a.freePageCount, a.firstFreePage, a.fragmented = image.FreePageCount, image.FirstFreePage, image.Fragmented
+	s.hasHistory.CompareAndSwap(false, image.HasHistory)
 	for index, class := range image.Classes {
 		a.classes[index].freeCount, a.classes[index].firstPage = class.FreeCount, class.FirstPage
 		a.classes[index].isQueued = slices.Contains(a.fragmented, classID(index))
+	}
+	for pageIndex := range a.touchedPageCount {
+		if a.pages[pageIndex].class == leafClass {
+			a.leafPages = append(a.leafPages, int32(pageIndex))
+		}
 	}
 	for _, saved := range image.Tables {
 		t, root := s.restoreTable(&saved), &s.partitions[saved.Partition]

@@ -124,12 +124,13 @@ func (s *segment) limitHugePages() {
 }
 
 // freeSparePage reports whether the segment has, or has made, a free page that it may give up.
-func (s *segment) freeSparePage(canEvict bool) bool {
+// It evicts only entries whose frequency is below frequencyLimit.
+func (s *segment) freeSparePage(frequencyLimit usage) bool {
 	if s.arena.grantedPageCount <= s.pool.minGrantCount {
 		return false
 	}
 	for moveCount := 0; s.arena.freePageCount <= s.reservePageCount; {
-		if !s.reclaimMemory(&moveCount) && (!canEvict || !s.evictEntry(false)) {
+		if !s.reclaimMemory(&moveCount) && (frequencyLimit == 0 || !s.evictUpTo(frequencyLimit-1)) {
 			return false
 		}
 	}

@@ -109,6 +109,7 @@ func (s *segment) replaceEntry(root *partitionRoot, hash keyspace.Hash, found sl
 		return PutStored
 	}
 
+	s.recordDemand(int(addedBytes), isSpeculative)
 	request := allocation{plan: plan, isSpeculative: isSpeculative}
 	s.pinned = found.getCell()
 	isReserved := s.reserveMemory(&request)
@@ -135,6 +136,7 @@ func (s *segment) replaceEntry(root *partitionRoot, hash keyspace.Hash, found sl
 // createEntry requires the leaf of hash, or nil if the partition has none.
 func (s *segment) createEntry(partition keyspace.Partition, l *leaf, hash keyspace.Hash, entry *keyspace.Entry, mode PutMode) PutResult {
 	initial, plan := s.getInitialUsage(hash, entry.Kind, mode), s.planEntry(entry)
+	s.recordDemand(s.getAllocatedBytes(plan), mode == PutSpeculative)
 	if !s.hasRoom(l, plan) {
 		defer s.updateResidentBytes()
 		l = s.prepareLeaf(partition, hash, &allocation{plan: plan, isSpeculative: mode == PutSpeculative})

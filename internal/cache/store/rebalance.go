@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"math"
 	"slices"
 )
 
@@ -14,36 +13,57 @@ const (
 	maxTurnoverRatio = 1.25
 	// Shortages are halved whenever they add up to 1/shortageWindowDivisor of the memory.
 	shortageWindowDivisor = 16
-	// victimSampleCount is the number of victims by which two segments are compared.
-	victimSampleCount = 8
+	// A sample cannot tell smaller shares of the entries apart than these, so they move no page.
+	minLowerShare    = 2.0 / sampleSize
+	minTurnoverShare = 4.0 / sampleSize
 )
 
 // Rebalance moves a few pages to where they are needed, in bounded time, and reports whether to call it again soon.
-// Unused pages return to the pool. In a full store, pages move to the segment that replaces its entries fastest,
-// from one whose victims are read no more often. The segments thereby approach one eviction policy.
+// Unused pages return to the pool. In a full store, the segments follow the rule of a single one: the entries of the
+// lowest frequency are evicted first and at one rate, wherever they are, and an unread entry evicts no read one.
 func (s *Store) Rebalance() (hasMore bool) {
-	if len(s.segments) == 1 || s.readers.isClosed.Load() || !s.pool.isLow() {
+	if len(s.segments) == 1 || s.readers.isClosed.Load() {
 		return false
+	}
+	for _, aged := range s.segments {
+		aged.spendAgingCredit()
 	}
 	maxPageCount := maxRebalancedBytes >> s.segments[0].pageShift
 	for _, source := range s.segments {
-		if source.returnUnusedPages(maxPageCount) {
+		if s.pool.isLow() && source.returnUnusedPages(maxPageCount) {
 			return true
 		}
 	}
 	s.decayShortages()
-	movedCount := 0
-	for movedCount < maxPageCount && s.pool.getFreeCount() == 0 && s.movePage() {
-		movedCount++
+	for _, recipient := range s.segments {
+		recipient.limitDemand()
 	}
-	return movedCount == maxPageCount
+	if !slices.ContainsFunc(s.segments, (*segment).needsPage) {
+		return false
+	}
+	ranked, movedCount := s.rankSegments(), 0
+	for _, recipient := range slices.Backward(ranked) {
+		if !recipient.needsPage() {
+			continue
+		}
+		for ; recipient.needsPage(); movedCount++ {
+			if movedCount == maxPageCount {
+				return true
+			}
+			if !recipient.takePage(ranked) {
+				break
+			}
+		}
+		recipient.readDemandBytes, recipient.unreadDemandBytes = 0, 0
+	}
+	return false
 }
 
 // returnUnusedPages reports whether it made progress. Its margin exceeds what acquirePages leaves unused.
 func (s *segment) returnUnusedPages(maxCount int) (hasProgress bool) {
 	hasProgress = s.freeDroppedBuckets(droppedBucketsPerRebalance)
 	for range maxCount {
-		if s.arena.freePageCount <= s.reservePageCount+2*s.pool.stepCount || !s.freeSparePage(false) || !s.removeLastPage() {
+		if s.arena.freePageCount <= s.reservePageCount+2*s.pool.stepCount || !s.freeSparePage(0) || !s.removeLastPage() {
 			break
 		}
 		s.pool.freeCount.Add(1)
@@ -52,8 +72,40 @@ func (s *segment) returnUnusedPages(maxCount int) (hasProgress bool) {
 	return hasProgress
 }
 
+func (s *segment) getAllocatedBytes(plan entryPlan) int {
+	return s.arena.classes[plan.class].cellBytes + plan.chunkCount*s.chunkBytes
+}
+
 func (s *segment) recordShortage(request *allocation) {
-	s.shortageBytes += s.arena.classes[request.plan.class].cellBytes + request.plan.chunkCount*s.chunkBytes
+	s.shortageBytes += s.getAllocatedBytes(request.plan)
+}
+
+func (s *segment) recordDemand(byteCount int, isUnread bool) {
+	if isUnread {
+		s.unreadDemandBytes = max(s.unreadDemandBytes+byteCount, 0)
+	} else {
+		s.readDemandBytes = max(s.readDemandBytes+byteCount, 0)
+	}
+}
+
+// limitDemand forgets the demand that free pages have met, or that returnUnusedPages would take back.
+func (s *segment) limitDemand() {
+	maxBytes := 2 * s.pool.stepCount << s.pageShift
+	if s.pool.getFreeCount() > 0 || s.arena.grantedPageCount == s.pageCount {
+		maxBytes = 0
+	}
+	s.readDemandBytes = min(s.readDemandBytes, maxBytes)
+	s.unreadDemandBytes = min(s.unreadDemandBytes, maxBytes-s.readDemandBytes)
+	if demandCount := (s.readDemandBytes + s.unreadDemandBytes) >> s.pageShift; demandCount > 0 && !s.needsPage() {
+		s.readDemandBytes, s.unreadDemandBytes = 0, 0
+	}
+}
+
+// needsPage reports whether the segment's free pages are fewer than it has lately filled. Pages
+// that moved only after its evictions would cost it one entry for each that they hold.
+func (s *segment) needsPage() bool {
+	demandCount := (s.readDemandBytes + s.unreadDemandBytes) >> s.pageShift
+	return demandCount > max(s.arena.freePageCount-s.reservePageCount, 0) && s.arena.grantedPageCount < s.pageCount
 }
 
 func (s *Store) decayShortages() {
@@ -68,45 +120,52 @@ func (s *Store) decayShortages() {
 	}
 }
 
-// getTurnover returns the segment's shortage, less relievedBytes, per granted page.
-func (s *segment) getTurnover(relievedBytes int) float64 {
-	if s.arena.grantedPageCount == s.pageCount {
-		return 0 // It can address no further page.
-	}
-	return float64(s.shortageBytes-relievedBytes) / float64(s.arena.grantedPageCount)
+// rankedSegment is a segment and a sample of its frequencies.
+type rankedSegment struct {
+	*segment
+	shares          frequencyShares
+	victimFrequency usage
 }
 
-// movePage reports whether it found a segment that needs a page, and one that should give it up.
-func (s *Store) movePage() bool {
-	byTurnover := slices.Clone(s.segments)
-	slices.SortStableFunc(byTurnover, func(a, b *segment) int { return cmp.Compare(a.getTurnover(0), b.getTurnover(0)) })
-	recipient := byTurnover[len(byTurnover)-1]
-	pageBytes := 1 << recipient.pageShift
-	for _, source := range byTurnover {
-		if recipient.getTurnover(pageBytes) <= maxTurnoverRatio*source.getTurnover(0) {
-			break
+// rankSegments returns the segments in the order in which they should give up pages.
+func (s *Store) rankSegments() []*rankedSegment {
+	ranked := make([]*rankedSegment, len(s.segments))
+	for index, sampled := range s.segments {
+		ranked[index] = &rankedSegment{segment: sampled, shares: sampled.sampleFrequencies()}
+		ranked[index].victimFrequency = ranked[index].shares.getVictimFrequency()
+	}
+	slices.SortStableFunc(ranked, func(a, b *rankedSegment) int {
+		return cmp.Or(cmp.Compare(a.victimFrequency, b.victimFrequency), cmp.Compare(a.getTurnover(a.victimFrequency), b.getTurnover(b.victimFrequency)),
+			cmp.Compare(b.arena.grantedPageCount, a.arena.grantedPageCount))
+	})
+	return ranked
+}
+
+// getTurnover returns the segment's shortage per page of the entries that have at most frequency.
+func (r *rankedSegment) getTurnover(frequency usage) float64 {
+	return float64(r.shortageBytes) / (float64(r.arena.grantedPageCount) * (r.shares[frequency+1] + minTurnoverShare))
+}
+
+// takePage moves a page from the first of ranked that should give one up, and reports whether there was one.
+func (r *rankedSegment) takePage(ranked []*rankedSegment) bool {
+	// frequency is that of the entries that the page saves.
+	pageBytes, frequency := 1<<r.pageShift, r.victimFrequency
+	isForReadEntries := r.readDemandBytes>>r.pageShift > max(r.arena.freePageCount-r.reservePageCount, 0)
+	if !isForReadEntries {
+		frequency = min(frequency, frequencyNeverRead)
+	}
+	for _, source := range ranked {
+		if source == r || source.shares[frequency] < minLowerShare && r.getTurnover(frequency) <= maxTurnoverRatio*source.getTurnover(frequency) {
+			continue
 		}
-		hasPage := source.freeSparePage(false) || source.sampleVictimFrequency() <= recipient.sampleVictimFrequency() && source.freeSparePage(true)
+		hasPage := source.freeSparePage(0)
+		if !hasPage && source.victimFrequency <= frequency && source.freeSparePage(frequency+1) {
+			hasPage = true
+			source.shortageBytes += pageBytes
+		}
 		if hasPage && source.removeLastPage() {
-			recipient.shortageBytes -= pageBytes
-			return recipient.addPages(1) == nil
+			return r.addPages(1) == nil
 		}
 	}
 	return false
-}
-
-// sampleVictimFrequency returns a sum that rises with the reads of the entries that the segment would evict next.
-func (s *segment) sampleVictimFrequency() (sum int) {
-	if s.entryCount.Load() == 0 {
-		return math.MaxInt
-	}
-	for range victimSampleCount {
-		best := newVictim(false)
-		for !best.isFinal() {
-			l, b := s.advanceSweep(&s.policy.speculativeSweep)
-			s.considerBucket(&best, l, b)
-		}
-		sum += int(best.slot.getUsage().getFrequency())
-	}
-	return sum
 }

@@ -1,10 +1,6 @@
 package store
 
-import (
-	"cmp"
-	"os"
-	"slices"
-)
+import "os"
 
 // ReleasePage lowers the memory limit by one page for good, evicting if necessary,
 // and returns the page's size. It returns 0 once a quarter of the pages and a further extraBytes
@@ -21,15 +17,16 @@ func (s *Store) ReleasePage(extraBytes int64) (releasedBytes int) {
 	return pageBytes
 }
 
-// revokePage lowers the largest grant by one page, and reports whether it could.
+// revokePage lowers by one page the grant of the segment whose victims are read least, and reports whether it could.
 func (s *Store) revokePage() bool {
-	largest := slices.MaxFunc(s.segments, func(a, b *segment) int { return cmp.Compare(a.arena.grantedPageCount, b.arena.grantedPageCount) })
-	for largest.freeSparePage(true) {
-		if largest.removeLastPage() {
-			return true
+	for _, source := range s.rankSegments() {
+		for source.freeSparePage(maxFrequency + 1) {
+			if source.removeLastPage() {
+				return true
+			}
+			s.readers.waitUntilIdle()
+			source.arena.retiredShards = 0
 		}
-		s.readers.waitUntilIdle()
-		largest.arena.retiredShards = 0
 	}
 	return false
 }

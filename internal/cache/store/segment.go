@@ -35,8 +35,10 @@ type segment struct {
 	partialHugePage []byte
 	// writableBytes is the prefix of the pages that is writable. It includes the granted ones.
 	writableBytes int
-	// shortageBytes is the decayed size of the entries that found no free memory.
+	// shortageBytes is the decayed size of the entries that found no free memory, and of the pages that were evicted for other segments.
 	shortageBytes int
+	// readDemandBytes and unreadDemandBytes are the growth of the entries that Rebalance has yet to consider.
+	readDemandBytes, unreadDemandBytes int
 }
 
 // addSegment adds a segment without a grant. Its memory is anonymous if file is nil.
@@ -58,16 +60,13 @@ func (s *segment) close() {
 	s.residentBytes.Store(0)
 }
 
-// updateResidentBytes publishes an upper bound on the memory of the pages and the history.
+// updateResidentBytes publishes an upper bound on the memory of the pages.
 func (s *segment) updateResidentBytes() {
 	size := max(s.arena.touchedPageCount<<s.pageShift, int(s.prefault.endBytes.Load()))
 	if size > s.smallPrefixBytes {
 		size = roundUp(size, hugePageBytes)
 	}
 	size = min(size, s.arena.grantedPageCount<<s.pageShift)
-	if s.policy.hasHistory {
-		size += len(s.history)
-	}
 	storeRelease(&s.residentBytes, int64(size))
 }
 

@@ -81,8 +81,9 @@ type Stats struct {
 type Store struct {
 	common
 	// fixedBytes is the memory that does not depend on the entries.
-	fixedBytes  int
-	memoryLimit int64
+	fixedBytes      int
+	allHistoryBytes int
+	memoryLimit     int64
 }
 
 // common is the state that the segments share.
@@ -103,6 +104,10 @@ type common struct {
 
 	pool           pagePool
 	directoryBytes atomic.Int64
+	// earnedAgingCredit is the sum of all credit, and agedReadCount the part of readCount that has earned some.
+	earnedAgingCredit, agedReadCount atomic.Uint64
+	// hasHistory is set at the first eviction of an entry that was read.
+	hasHistory atomic.Bool
 }
 
 // New returns an empty Store whose partitions are all in the first segment. It reserves
@@ -127,7 +132,8 @@ func newStore(options Options, image *Image) (*Store, error) {
 	s.maxDirectoryBytes = limit/g.leafBytes*16 + min(partitionCount, limit/g.leafBytes/2)*tableBytes
 	s.fixedBytes = int(unsafe.Sizeof(*s)) + partitionCount*int(unsafe.Sizeof(partitionRoot{})) +
 		segmentCount*(int(unsafe.Sizeof(segment{}))+writerHeapBytes+guardBytes+g.pageCount*pageMetadataBytes)
-	s.pool.initialize((limit-s.fixedBytes-s.maxDirectoryBytes-segmentCount*g.historyBytes)>>g.pageShift, g.pageShift, segmentCount)
+	s.allHistoryBytes = segmentCount * g.historyBytes
+	s.pool.initialize((limit-s.fixedBytes-s.maxDirectoryBytes-s.allHistoryBytes)>>g.pageShift, g.pageShift, segmentCount)
 	s.memoryLimit = options.MemoryLimit
 	if image != nil {
 		if err := image.Layout.checkEqual(s.describeLayout(&g, segmentCount)); err != nil {
@@ -207,6 +213,9 @@ func (s *Store) releaseMemory() {
 func (s *Store) GetStats() (stats Stats) {
 	if !s.readers.isClosed.Load() {
 		stats.ResidentBytes = int64(s.fixedBytes) + min(s.directoryBytes.Load(), int64(s.maxDirectoryBytes))
+		if s.hasHistory.Load() {
+			stats.ResidentBytes += int64(s.allHistoryBytes)
+		}
 	}
 	for _, counted := range s.segments {
 		stats.EntryCount += counted.entryCount.Load()

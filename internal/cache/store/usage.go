@@ -8,8 +8,8 @@ import (
 	"example.com/lodestar/internal/keyspace"
 )
 
-// usage is an entry's read frequency, and a flag for a read since the eviction
-// sweep last passed it. From frequencyLogarithmic on, each step of the frequency
+// usage is an entry's read frequency, and a flag for a read since eviction
+// last sampled it. From frequencyLogarithmic on, each step of the frequency
 // stands for twice the reads.
 type usage uint8
 
@@ -18,7 +18,7 @@ const (
 	usageMask   usage = 1<<usageBits - 1
 	usageRecent usage = 1 << 4
 
-	// An absent key is evicted before any value, until it is read twice between two sweeps.
+	// An absent key is evicted before any value, until it is read twice between two samples.
 	frequencyTombstone   usage = 0
 	frequencyNeverRead   usage = 1
 	frequencyAged        usage = 2 // read, but not lately; aging stops here
@@ -77,7 +77,6 @@ func DrawFrequency(expectedReadCount float64) wire.Frequency {
 // getDraw returns a pseudo-random number for the read with readIndex. It has no
 // other input, so a simulation is repeatable.
 func getDraw(readIndex uint64) uint32 {
-	const goldenRatio = 0x9e3779b97f4a7c15
 	return uint32(readIndex * goldenRatio >> 32)
 }
 
@@ -102,17 +101,22 @@ func (s slot) recordReplacement(oldKind, newKind keyspace.Kind) {
 	}
 }
 
-// locateHistory returns the element of the eviction history for hash, and the
-// fingerprint that the element holds if that key was evicted lately.
+// locateHistory returns the element of the eviction history for hash, and the fingerprint that the element holds if that
+// key was evicted lately. The segments' parts form one history, because one segment may do all of the evicting.
+// Concurrent writers may overwrite each other's fingerprints, as colliding keys do.
 func (s *segment) locateHistory(hash keyspace.Hash) (*uint8, uint8) {
-	return &s.history[uint64(hash>>32)*uint64(len(s.history))>>32], getTag(hash)
+	scaled := uint64(hash>>32) * uint64(len(s.segments))
+	part := s.segments[scaled>>32].history
+	return &part[uint64(uint32(scaled))*uint64(len(part))>>32], getTag(hash)
 }
 
 func (s *segment) recordEviction(hash keyspace.Hash, state usage) {
 	addRelease(&s.evictionCount, 1)
 	if state != frequencyNeverRead && state != frequencyTombstone {
 		element, fingerprint := s.locateHistory(hash)
-		*element, s.policy.hasHistory = fingerprint, true
+		if *element = fingerprint; !s.hasHistory.Load() {
+			s.hasHistory.Store(true)
+		}
 	}
 }
 
@@ -128,12 +132,12 @@ func (s *segment) getInitialUsage(hash keyspace.Hash, kind keyspace.Kind, mode P
 	if mode >= PutHot {
 		return usageRecent | mode.getFrequency()
 	}
-	if s.policy.hasHistory {
+	if s.hasHistory.Load() {
 		if element, fingerprint := s.locateHistory(hash); *element == fingerprint {
-			s.advanceAging(agingPerRefetch)
+			s.addAgingCredit(agingPerRefetch)
 			return usageRecent | frequencyReadTwice
 		}
-		s.advanceAging(agingPerMiss)
+		s.addAgingCredit(agingPerMiss)
 	}
 	return unread.addRead(0)
 }

@@ -1,10 +1,8 @@
 package store
 
 import (
-	"fmt"
 	"testing"
 
-	"example.com/lodestar/internal/verify/knownissue"
 	"example.com/lodestar/internal/verify/testsize"
 )
 
@@ -31,13 +29,11 @@ func (s *segmentedStore) readPartition(partition, keyCount int, fillsMisses bool
 	return float64(missCount) / float64(keyCount)
 }
 
-func expectKnownMisses(t *testing.T, missRatio float64) {
+func expectFewMisses(t *testing.T, missRatio float64) {
 	t.Helper()
-	var symptom error
 	if missRatio > 0.02 {
-		symptom = fmt.Errorf("%.1f%% of the keys that are read are missing, expected at most 2%%", 100*missRatio)
+		t.Errorf("%.1f%% of the keys that are read are missing, expected at most 2%%", 100*missRatio)
 	}
-	knownissue.ExpectFailure(t, symptom)
 }
 
 func TestUnreadEntriesBesideReadOnesTakeNoMemoryFromAnotherSegment(t *testing.T) {
@@ -47,7 +43,7 @@ func TestUnreadEntriesBesideReadOnesTakeNoMemoryFromAnotherSegment(t *testing.T)
 		t.Fatalf("stats = %+v, expected no eviction before the unread entries", stats)
 	}
 	s.addEntries(s.limit, PutSpeculative, 3)
-	expectKnownMisses(t, s.readPartition(0, s.indexes[0], false))
+	expectFewMisses(t, s.readPartition(0, s.indexes[0], false))
 }
 
 func TestIdleSegmentGivesUpEntriesThatAreNoLongerRead(t *testing.T) {
@@ -59,10 +55,10 @@ func TestIdleSegmentGivesUpEntriesThatAreNoLongerRead(t *testing.T) {
 	for range 10 {
 		s.readPartition(1, keyCount, true)
 	}
-	expectKnownMisses(t, s.readPartition(1, keyCount, false))
+	expectFewMisses(t, s.readPartition(1, keyCount, false))
 }
 
-// The hot entries take 60% of the memory. Eviction samples consecutive slots, which in partition 0 are all hot.
+// The hot entries take 60% of the memory. Consecutive slots of partition 0 are all hot.
 func TestFullStoreEvictsUnreadEntriesBeforeHotOnes(t *testing.T) {
 	testsize.SkipIfShort(t)
 	t.Parallel()
@@ -70,5 +66,28 @@ func TestFullStoreEvictsUnreadEntriesBeforeHotOnes(t *testing.T) {
 	s.addEntries(s.limit*3/10, PutHot, 0)
 	s.addEntries(s.limit, PutSpeculative, 1)
 	s.addEntries(s.limit*3/10, PutHot, 2)
-	expectKnownMisses(t, s.readPartition(0, s.indexes[0], false))
+	expectFewMisses(t, s.readPartition(0, s.indexes[0], false))
+}
+
+// The hot entries are in one segment, and arrive after the unread ones have filled all four.
+func TestHotEntriesTakeTheMemoryOfOtherSegmentsUnreadEntries(t *testing.T) {
+	testsize.SkipIfShort(t)
+	t.Parallel()
+	s := newFourSegmentStore(t, 32<<20)
+	s.addEntries(s.limit, PutSpeculative, 1, 2, 3)
+	s.addEntries(s.limit/2, PutHot, 0)
+	expectFewMisses(t, s.readPartition(0, s.indexes[0], false))
+}
+
+func TestReleasedPagesAreThoseOfUnreadEntries(t *testing.T) {
+	s := newTwoSegmentStore(t)
+	s.addEntries(s.limit/2, PutHot, 0)
+	s.addEntries(s.limit/2, PutSpeculative, 1)
+	for s.pool.releasedCount < s.pool.pageCount/5 {
+		if s.ReleasePage(0) == 0 {
+			t.Skip("the operating system's pages are larger than the store's")
+		}
+	}
+	expectFewMisses(t, s.readPartition(0, s.indexes[0], false))
+	checkAllocations(t, s.testStore)
 }
