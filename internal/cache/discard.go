@@ -32,7 +32,7 @@ func (s *partitionSet) applyDiscard(p *coverage.Partition, record *keyspace.Reco
 	} else {
 		s.dropPartition(p)
 	}
-	p.SetState(state)
+	s.beginCoverage(p, state)
 	p.Floor = max(p.Floor, record.Index)
 	if state == coverage.StateVisible {
 		s.startTransfer(p)

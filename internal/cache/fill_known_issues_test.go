@@ -20,16 +20,6 @@ func TestSlowFillSurvivesOneEarlyWrite(t *testing.T) {
 	expectKnownRefusal(t, read)
 }
 
-func TestRegionWithoutTheKeyDoesNotWaitForAnOwnerThatIsBehindTheLog(t *testing.T) {
-	f := startFleet(t, 2)
-	f.writeUnseen(priceKey)
-	f.nodes["r1-0"].get(priceKey).expectFresh(1, frontend.SourceOrigin)
-	f.stopRecords("r1-0")
-	f.writeUnseen(priceKey)
-	f.run(3 * time.Second)
-	expectKnownRefusal(t, f.nodes["r0-0"].get(priceKey))
-}
-
 func TestAdmittedMissIsAnsweredWhileTheBudgetIsExhausted(t *testing.T) {
 	f := startFleet(t, 1)
 	f.writeUnseen(priceKey)

@@ -69,6 +69,9 @@ func (s *partitionSet) Install(p *coverage.Partition, o *fill.Observation, guard
 		if !isCovered || o.Kind == keyspace.KindInvalidated {
 			mode = store.PutUpdate
 		}
+		if o.Kind == keyspace.KindInvalidated {
+			s.getWorker(p).invalidated.Record(o.Hash, o.Version)
+		}
 		if uint64(o.WrittenAt) > p.WrittenAt.Load() {
 			p.WrittenAt.Store(uint64(o.WrittenAt))
 		}

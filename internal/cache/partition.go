@@ -34,6 +34,8 @@ type partitionSet struct {
 	pool    *workerpool.Pool
 	workers []worker
 	records recordBatch
+	// followedCounts has the number of each worker's followed partitions.
+	followedCounts []int
 
 	rewarmer *rewarm.Rewarmer
 
@@ -51,8 +53,10 @@ func newPartitionSet(shared *services, entries *store.Store) *partitionSet {
 		TotalBytes: o.Memory.FilterBytes, GrownBytes: o.Memory.PeerBytes, BorrowMemory: func() int { return s.releaseStoreMemory(0) },
 	})
 	s.pool, s.workers = workerpool.New(s.env, o.WorkerCount, o.PartitionCount), make([]worker, o.WorkerCount)
+	s.followedCounts = make([]int, o.WorkerCount)
 	for index := range s.workers {
 		s.workers[index].ahead.MaxCount = o.Memory.PeerBytes / aheadVersionBytes / o.WorkerCount
+		s.workers[index].invalidated.MaxBytes = o.Memory.PeerBytes / invalidatedVersionsDivisor / o.WorkerCount
 	}
 	return s
 }
@@ -73,12 +77,18 @@ func (s *partitionSet) followPartition(p *coverage.Partition, state coverage.Sta
 	s.assignWorker(p)
 	p.Epoch++
 	p.Floor = max(p.Floor, s.log.GetHead(), s.log.GetThrough())
-	p.SetState(state)
+	s.beginCoverage(p, state)
 	p.Start, p.RestoreThrough, p.HiddenUntil = p.Floor, 0, 0
 	s.fills.RecordEmptyStart(p.ID)
 	if state == coverage.StateVisible {
 		s.startTransfer(p)
 	}
+}
+
+// beginCoverage moves an unfollowed partition, which has its worker, to state.
+func (s *partitionSet) beginCoverage(p *coverage.Partition, state coverage.State) {
+	p.SetState(state)
+	s.followedCounts[s.pool.GetWorkerIndex(p.ID)]++
 }
 
 // dropPartition ends coverage: it discards the entries, and the new epoch stops
@@ -97,6 +107,7 @@ func (s *partitionSet) endCoverage(p *coverage.Partition) {
 	p.Epoch++
 	s.recipient.StopTransfer(p.ID)
 	p.SetState(coverage.StateUnfollowed)
+	s.followedCounts[s.pool.GetWorkerIndex(p.ID)]--
 	s.scan.HandleDiscard(p.ID, nil)
 	p.AsOf.Store(0)
 }

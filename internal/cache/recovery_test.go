@@ -122,21 +122,27 @@ func TestGapIsCountedAndRepairedFromDonors(t *testing.T) {
 }
 
 func TestRestartReplaysLogOverSnapshot(t *testing.T) {
-	f := startFleetWithCatalog(t, 1)
-	node := f.nodes["r0-0"]
-	f.waitForSnapshot(node)
-	f.write(makeKey(0))
-	f.write(priceKey) // created after the snapshot
-	f.run(10 * time.Millisecond)
-	node.get(makeKey(0)).expectFresh(2, frontend.SourceLocal)
+	for _, regionCount := range []int{1, 2} {
+		f := startFleetWithCatalog(t, regionCount)
+		node := f.nodes["r0-0"]
+		f.waitForSnapshot(node)
+		f.write(makeKey(0))
+		f.write(priceKey) // created after the snapshot
+		f.run(10 * time.Millisecond)
+		node.get(makeKey(0)).expectFresh(2, frontend.SourceLocal)
 
-	f.backend.withoutRecords = []string{"r0-0"}
-	node = f.startNode("r0-0", node.disk)
-	node.get(makeKey(0)).expectStatus(frontend.StatusRefused) // hidden, even as marked-stale
-	f.backend.withoutRecords = nil
-	f.expectCatalogIsLocal(node)
-	node.get(priceKey).expectFresh(1, frontend.SourceLocal)
-	f.expectOriginReads(0)
+		// The read has no other source. The only region would ask the origin after a quarter of the timeout.
+		if f.backend.refusesFetches = regionCount == 1; regionCount == 2 {
+			f.nodes["r1-0"].process.Kill()
+		}
+		f.backend.withoutRecords = []string{"r0-0"}
+		node = f.startNode("r0-0", node.disk)
+		node.get(makeKey(0)).expectStatus(frontend.StatusRefused) // hidden, even as marked-stale
+		f.backend.withoutRecords, f.backend.refusesFetches = nil, false
+		f.expectCatalogIsLocal(node)
+		node.get(priceKey).expectFresh(1, frontend.SourceLocal)
+		f.expectOriginReads(0)
+	}
 }
 
 func TestSnapshotCoversWritesDuringItsScan(t *testing.T) {

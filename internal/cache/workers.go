@@ -12,6 +12,8 @@ import (
 const (
 	// aheadVersionBytes is an upper estimate of the heap of one key in each generation of coverage.AheadVersions.
 	aheadVersionBytes = 2 * 40
+	// The workers' coverage.InvalidatedVersions take 1/invalidatedVersionsDivisor of MemoryPlan.PeerBytes.
+	invalidatedVersionsDivisor = 4
 	// The store's memory is rebalanced every rebalanceInterval, or every rebalanceStepInterval while more has to move.
 	rebalanceInterval     = 20 * time.Millisecond
 	rebalanceStepInterval = time.Millisecond
@@ -20,7 +22,8 @@ const (
 // worker is the state that the partitions of one worker share. They also share the store's segment
 // of the same index. Their fences, filters, transfers and unwritten changes are each partition's own.
 type worker struct {
-	ahead coverage.AheadVersions
+	ahead       coverage.AheadVersions
+	invalidated coverage.InvalidatedVersions
 	// batch is scratch space of installEntries, and records of applyRecordsInParallel.
 	batch   transfer.Batch
 	records []*keyspace.Record
@@ -32,15 +35,9 @@ func (s *partitionSet) getWorker(p *coverage.Partition) *worker {
 
 // assignWorker gives an unfollowed partition to the worker that has the fewest, or its adopted entries. Nothing on disk or in a message depends on the choice.
 func (s *partitionSet) assignWorker(p *coverage.Partition) {
-	counts := make([]int, len(s.workers))
-	for index := 0; index < len(s.byID) && len(counts) > 1; index++ {
-		if other := &s.byID[index]; other.GetState() != coverage.StateUnfollowed {
-			counts[s.pool.GetWorkerIndex(other.ID)]++
-		}
-	}
 	index, isAdopted := s.store.FindSegment(p.ID)
 	if !isAdopted {
-		index = slices.Index(counts, slices.Min(counts))
+		index = slices.Index(s.followedCounts, slices.Min(s.followedCounts))
 		s.store.AssignPartition(p.ID, index)
 	}
 	s.pool.AssignPartition(p.ID, index)
@@ -56,7 +53,12 @@ func (s *partitionSet) forgetAppliedVersions() {
 func (s *partitionSet) clearAheadVersions() {
 	for index := range s.workers {
 		s.workers[index].ahead.Clear()
+		s.workers[index].invalidated.Clear()
 	}
+}
+
+func (s *partitionSet) GetInvalidatedVersion(p *coverage.Partition, hash keyspace.Hash) keyspace.Version {
+	return s.getWorker(p).invalidated.GetVersion(hash)
 }
 
 // rebalanceMemory keeps moving the store's memory to the workers that need it.

@@ -13,7 +13,8 @@ func (m *Manager) canBypassOwner(sent *fetch, reply *wire.FetchReply) bool {
 	if sent.Mode != wire.FetchForward || reply.Status != wire.FetchRefused {
 		return false
 	}
-	return !m.isResponsive(sent.fill, sent.peer) || reply.Reason == ReasonNoHead && m.log.HasRecentHead() || reply.Reason == ReasonNoAdmission && m.planOriginFetch(sent.fill).kind != stepRefuse
+	isPastStallDeadline := m.env.Now() >= sent.stallDeadline || !m.isResponsive(sent.fill, sent.peer)
+	return isPastStallDeadline || reply.Reason == ReasonNoHead && m.log.HasRecentHead() || reply.Reason == ReasonNoAdmission && m.planOriginFetch(sent.fill).kind != stepRefuse
 }
 
 // keepStaleEntry keeps the entry of a refusal, if it has one, for a marked-stale reply.

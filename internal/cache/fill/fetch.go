@@ -31,6 +31,8 @@ type fetch struct {
 	peer    *Peer
 	sentAt  clock.Instant
 	batchID rpc.BatchID
+	// stallDeadline is that of a cache node when the fetch was sent.
+	stallDeadline clock.Instant
 	// isRewarm marks a fetch from admission for which no read waited when it was sent.
 	isRewarm bool
 }
@@ -64,7 +66,6 @@ func (m *Manager) sendFetch(f *Fill, target *Peer, mode wire.FetchMode) {
 	sent.Fetch = wire.Fetch{
 		Mode: mode, Key: f.key,
 		Required:    m.makeOffset(max(f.Fence.GetRequired(), f.demand.required)),
-		Timeout:     max(f.demand.lastDeadline.Sub(now)-target.Link.GetRoundTrip(), 0),
 		WaiterCount: f.demand.readCount, IsLowPriority: f.demand.isLowPriority,
 	}
 	if mode == wire.FetchOrigin {
@@ -74,6 +75,8 @@ func (m *Manager) sendFetch(f *Fill, target *Peer, mode wire.FetchMode) {
 		sent.WaiterCount = max(sent.WaiterCount, uint32(f.missCount))
 		target.Link.SetMinBatchInterval(m.getAdmissionInterval())
 	} else {
+		sent.stallDeadline = m.getStallDeadline(f, target)
+		sent.Timeout = max(m.getPeerDeadline(sent).Sub(now), 0)
 		m.wakeAtStallDeadline(sent)
 	}
 	m.fetches.add(sent)
@@ -192,7 +195,7 @@ func (m *Manager) holdsReplacedVersion(f *Fill, reply *wire.FetchReply) bool {
 		return false
 	}
 	local, isResident := m.options.Entries.ObserveLocal(f.partition.Partition, f.hash, f.key)
-	return !isResident && reply.Version < local.Version
+	return !isResident && reply.Version < local.Version || reply.Version < m.options.Entries.GetInvalidatedVersion(f.partition.Partition, f.hash)
 }
 
 // admitReply stores the entry of reply in o and returns o, if it has one and the

@@ -30,6 +30,8 @@ type Entries interface {
 	// ObserveLocal returns what the entries say about key. The value is valid until its next call.
 	// An invalidated key is not resident, but has a Version.
 	ObserveLocal(p *coverage.Partition, hash keyspace.Hash, key []byte) (Observation, bool)
+	// GetInvalidatedVersion returns the version of a recent invalidation of the key with hash, resident or not, or 0.
+	GetInvalidatedVersion(p *coverage.Partition, hash keyspace.Hash) keyspace.Version
 	// Install and InstallRecord raise the fence of the key's fill, and Offer it what that admits.
 	Install(p *coverage.Partition, o *Observation, guard fence.Fence, mode store.PutMode)
 	InstallRecord(p *coverage.Partition, hash keyspace.Hash, entry *keyspace.Entry, index keyspace.Index)

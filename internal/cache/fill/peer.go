@@ -85,23 +85,34 @@ func (m *Manager) hasOverload(target *Peer) bool {
 	return now < target.overloadedUntil || m.options.Shedder.GetLoad(now) == flow.LoadOverloaded
 }
 
+// getMaxRoundTrip returns the longest round trip to target that is no stall. If the handshake
+// and every ping since were late, the link takes the stalls for its round trip.
+func (m *Manager) getMaxRoundTrip(target *Peer) time.Duration {
+	if target.Link.GetAddress().Region == m.options.Region {
+		return routing.StallMargin
+	}
+	return routing.BriefStallDuration
+}
+
 // getStallDeadline returns when f stops waiting for the cache node target, or routing.Forever if
 // target has not stalled while the oldest read has waited. A node that is short of CPU ends each stall with a pong, so
 // routing.BriefStallDuration bounds all of its stalls together, and not each of them.
 func (m *Manager) getStallDeadline(f *Fill, target *Peer) clock.Instant {
-	// If every ping is late from the handshake on, the link takes the stalls for its round trip.
-	maxRoundTrip := routing.BriefStallDuration
-	if target.Link.GetAddress().Region == m.options.Region {
-		maxRoundTrip = routing.StallMargin
-	}
 	waitingSince := f.startedAt
 	if len(f.waiters) > 0 {
 		waitingSince = max(waitingSince, f.waiters[0].ReceivedAt)
 	}
-	if target.Link.HasBeenUpSince(waitingSince) && target.Link.GetRoundTrip() <= maxRoundTrip || m.hasOverload(target) {
+	if target.Link.HasBeenUpSince(waitingSince) && target.Link.GetRoundTrip() <= m.getMaxRoundTrip(target) || m.hasOverload(target) {
 		return routing.Forever
 	}
 	return waitingSince.Add(min(routing.BriefStallDuration, m.options.RequestTimeout/2))
+}
+
+// getPeerDeadline returns when a cache node should give up sent: in time for its reply
+// to reach the waiters, or as soon as the fill would bypass its refusal.
+func (m *Manager) getPeerDeadline(sent *fetch) clock.Instant {
+	roundTrip := min(sent.peer.Link.GetRoundTrip(), m.getMaxRoundTrip(sent.peer))
+	return min(sent.fill.demand.lastDeadline.Add(-roundTrip), sent.stallDeadline.Add(ReplyMargin))
 }
 
 // wakeAtStallDeadline has f continue when it stops waiting for sent.

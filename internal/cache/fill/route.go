@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestar/internal/cache/coverage"
 	"example.com/lodestar/internal/cache/freshness"
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
@@ -291,9 +290,9 @@ func (m *Manager) planStep(f *Fill, isResident bool) step {
 
 // shouldAwaitRestore reports whether f should wait for its partition's snapshot instead
 // of spending budget. A fleet of one region has no other copy to answer from, so
-// each restart would refuse the node's keys for as long as the snapshots take to load.
+// each restart would refuse the node's keys for as long as the load and the replay take.
 func (m *Manager) shouldAwaitRestore(f *Fill) bool {
-	return len(m.options.Topology.GetPlacement().Regions) > 1 || f.partition.GetState() != coverage.StateLoading || m.env.Now().Sub(f.startedAt) < m.options.RequestTimeout/4
+	return len(m.options.Topology.GetPlacement().Regions) > 1 || m.env.Now().Sub(f.startedAt) < m.options.RequestTimeout/4
 }
 
 // canQueryPeer reports whether candidate is responsive and has not been asked in this round.

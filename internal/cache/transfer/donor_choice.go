@@ -37,9 +37,9 @@ type Owner struct {
 type donorState struct {
 	link *rpc.Link
 	// links starts with link.
-	links                       []*donorLink
-	requestCount, receivedBytes int
-	baseRoundTrip               time.Duration
+	links                                      []*donorLink
+	requestCount, reservedBytes, receivedBytes int
+	baseRoundTrip                              time.Duration
 	// delay is the time that the chunk received at receivedAt took beyond baseRoundTrip. That includes
 	// the queues in the donor's sockets and machine, which its process does not see.
 	delay      time.Duration

@@ -25,8 +25,12 @@ import (
 	"example.com/lodestar/internal/network/rpc"
 )
 
-// busyRetryDelay follows a chunk that was refused or unusable.
-const busyRetryDelay = 50 * time.Millisecond
+const (
+	// busyRetryDelay follows a chunk that was refused or unusable.
+	busyRetryDelay = 50 * time.Millisecond
+	// maxActiveTransferCount bounds the work of each RequestChunks, and a recipient's part of a donor's queue.
+	maxActiveTransferCount = maxQueuedRequests / 4
+)
 
 // Outcome is how a transfer has ended.
 type Outcome uint8
@@ -75,8 +79,10 @@ type Recipient struct {
 	RecipientOptions
 	env         rpc.Env
 	byPartition []*Transfer
-	// transfers is in the order of their turns within a phase. RequestChunks removes those that have ended.
-	transfers     []*Transfer
+	// transfers has the active ones, in the order of their turns within a phase. RequestChunks removes those that have ended.
+	transfers []*Transfer
+	// queued has the others, which become active in this order.
+	queued        []*Transfer
 	requests      []*chunkRequest
 	lastRequestID uint64
 	hasReceived   bool
@@ -119,7 +125,7 @@ func (r *Recipient) GetTransfer(partition keyspace.Partition) *Transfer {
 }
 
 // CountTransfers returns a number that is 0 once RequestChunks has nothing left to do.
-func (r *Recipient) CountTransfers() int { return len(r.transfers) }
+func (r *Recipient) CountTransfers() int { return len(r.transfers) + len(r.queued) }
 
 // CountRequests returns the number of chunks in flight.
 func (r *Recipient) CountRequests() int { return len(r.requests) }
@@ -140,11 +146,11 @@ func (r *Recipient) StartTransfer(partition keyspace.Partition) {
 	if r.byPartition[partition] != nil {
 		panic(fmt.Sprintf("partition %d already has a transfer", partition))
 	}
-	if len(r.transfers) == 0 {
+	if r.CountTransfers() == 0 {
 		r.window, r.donors = newWindow(r.env.Now()), newDonorTable()
 	}
 	r.byPartition[partition] = newTransfer(partition, r.Filters.GetFilter(partition) == nil)
-	r.transfers = append(r.transfers, r.byPartition[partition])
+	r.queued = append(r.queued, r.byPartition[partition])
 }
 
 // StopTransfer ends the partition's transfer, if it has one.
@@ -172,6 +178,7 @@ func (r *Recipient) endRequest(request *chunkRequest) {
 	request.transfer.request = nil
 	request.link.requestCount--
 	request.donor.requestCount--
+	request.donor.reservedBytes -= request.reservedBytes
 	if request.donor.requestCount == 0 {
 		r.activeDonorCount--
 	}
@@ -190,7 +197,7 @@ func (r *Recipient) AbandonRequests(link *rpc.Link) {
 
 // RequestChunks fills the window of requests, the hottest tiers first.
 func (r *Recipient) RequestChunks() {
-	if len(r.transfers) == 0 {
+	if r.CountTransfers() == 0 {
 		return
 	}
 	for _, request := range slices.Clone(r.requests) {
@@ -202,23 +209,44 @@ func (r *Recipient) RequestChunks() {
 			r.AbandonRequests(link)
 		}
 	}
-	hasRoom := true
-	for current := range phaseEnded {
-		for _, t := range r.transfers {
-			isIdle := t.request == nil && r.env.Now() >= t.retryAt
-			if hasRoom && isIdle && t.phase == current {
-				hasRoom = r.requestChunk(t)
-			}
-		}
+	for hasEnded := true; hasEnded; {
+		r.activateTransfers()
+		r.requestActiveChunks()
+		activeCount := len(r.transfers)
+		r.transfers = slices.DeleteFunc(r.transfers, func(t *Transfer) bool { return t.phase == phaseEnded })
+		hasEnded = len(r.transfers) < activeCount && len(r.queued) > 0
 	}
-	r.transfers = slices.DeleteFunc(r.transfers, func(t *Transfer) bool { return t.phase == phaseEnded })
-	if len(r.transfers) > 0 {
+	if r.CountTransfers() > 0 {
 		return
 	}
 	r.closeAddedLinks()
 	if r.hasReceived {
 		r.hasReceived = false
 		r.Host.HandleAllReceived()
+	}
+}
+
+// activateTransfers exchanges the transfers that yield for queued ones. All hot passes thus come first, and a donor that is down or busy delays only its own partitions.
+func (r *Recipient) activateTransfers() {
+	r.transfers = slices.DeleteFunc(r.transfers, func(t *Transfer) bool {
+		isQueued := t.shouldYield && len(r.queued) > 0
+		if t.shouldYield = false; isQueued {
+			r.queued = append(r.queued, t)
+		}
+		return isQueued
+	})
+	count := min(len(r.queued), maxActiveTransferCount-len(r.transfers))
+	r.transfers, r.queued = append(r.transfers, r.queued[:count]...), r.queued[count:]
+}
+
+func (r *Recipient) requestActiveChunks() {
+	now := r.env.Now()
+	for current := range phaseEnded {
+		for _, t := range r.transfers {
+			if t.phase == current && t.request == nil && now >= t.retryAt && !r.requestChunk(t) {
+				return
+			}
+		}
 	}
 }
 
@@ -235,16 +263,20 @@ func (r *Recipient) requestChunk(t *Transfer) (hasRoom bool) {
 	} else if !mayHaveDonor {
 		r.finishTransfer(t, AllCold)
 	}
-	if donor == nil || !r.hasMemoryFor(donor) {
+	if t.shouldYield = donor == nil; donor == nil {
 		return true
 	}
-	cursor, tier, filterBytes := t.cursor, t.getTier(), t.getMaxFilterBytes()
+	initialBytes := min(max(r.MaxBytes/r.CountTransfers(), minSharedChunkBytes), minChunkBytes)
+	cursor, tier, filterBytes := t.cursor, t.getTier(), t.getMaxFilterBytes(initialBytes)
 	if cold != nil {
 		cursor, tier, filterBytes = cold.cursor, wire.TierAll, 0
 	}
 	r.Pacing.MarkUsed()
-	chunkBytes := min(t.chunkBytes, r.getMaxChunkBytes(donor))
+	chunkBytes := min(max(t.chunkBytes, initialBytes), r.getMaxChunkBytes(donor))
 	reservedBytes := chunkBytes + filterBytes
+	if !r.hasMemoryFor(donor, reservedBytes) {
+		return true
+	}
 	if r.Pacing.Receive.GetWait(now) > 0 || !r.window.reserveBytes(reservedBytes) {
 		return false
 	}
@@ -260,6 +292,7 @@ func (r *Recipient) requestChunk(t *Transfer) (hasRoom bool) {
 		r.activeDonorCount++
 	}
 	donor.requestCount++
+	donor.reservedBytes += reservedBytes
 	t.request.link.requestCount++
 	t.request.link.Send(&wire.TransferRequest{
 		ID: r.lastRequestID, Partition: t.partition, Required: floor, Cursor: cursor, Tier: tier,
@@ -275,13 +308,13 @@ func (r *Recipient) getMaxChunkBytes(donor *donorState) int {
 	return max(int(r.Pacing.Receive.GetRate()*duration.Seconds()), minChunkBytes)
 }
 
-// hasMemoryFor reports whether donor may get a further request. A connection's buffers hold
+// hasMemoryFor reports whether donor may get a further request for byteCount. A connection's buffers hold
 // one chunk, and briefly two. The others are in the network or at the donor.
-func (r *Recipient) hasMemoryFor(donor *donorState) bool {
+func (r *Recipient) hasMemoryFor(donor *donorState, byteCount int) bool {
 	if donor.requestCount == 0 {
 		return r.activeDonorCount*MaxChunkBytes < r.MaxBytes
 	}
-	return donor.requestCount < r.MaxBytes/2/MaxChunkBytes
+	return donor.reservedBytes+byteCount <= r.MaxBytes/2
 }
 
 // HandleChunk handles a donor's reply. Its request, and so its fences, last until its entries are installed.
@@ -350,7 +383,7 @@ func (r *Recipient) completeRequest(request *chunkRequest, chunk *chunkBuffer) {
 		}
 		return
 	case !request.isInstalled:
-		t.failedDonor, t.retryAt = request.donor.link, now.Add(busyRetryDelay)
+		t.failedDonor, t.retryAt, t.shouldYield = request.donor.link, now.Add(busyRetryDelay), true
 	default:
 		if lastHash := request.fences.GetLastHash(); lastHash < math.MaxUint64 && (chunk.IsLast || chunk.NextCursor > lastHash) {
 			chunk.NextCursor, chunk.IsLast = lastHash+1, false // The fences have rejected the rest.

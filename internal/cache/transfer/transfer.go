@@ -14,6 +14,8 @@ const (
 	// A transfer's chunks start at minChunkBytes and double, as TCP's window does.
 	// A larger one would take several round trips, and the lookups behind it too.
 	minChunkBytes = 32 << 10
+	// Among many transfers they start smaller, down to the size at which the smallest window holds one of each active transfer.
+	minSharedChunkBytes = minTransferWindow / maxActiveTransferCount
 	// maxFilterRatio is how many times larger than its chunk a part of a filter may be.
 	maxFilterRatio = existence.MaxBytes / MaxChunkBytes
 )
@@ -34,9 +36,12 @@ type Transfer struct {
 	partition keyspace.Partition
 	phase     phase
 	cursor    keyspace.Hash
-	// chunkBytes bounds the next chunk, and filterBytes the part of the filter that it may carry.
+	// chunkBytes bounds the next chunk, unless the initial size is larger, and filterBytes the part of the filter that it may carry.
 	// filterBytes is 0 once no part is needed.
 	chunkBytes, filterBytes int
+	isFilterSizeKnown       bool
+	// shouldYield is set at the end of a pass, and when no donor can continue the transfer.
+	shouldYield bool
 	// expectedBytes is the size of the last chunk, which the next request is charged when it is sent.
 	expectedBytes int
 	request       *chunkRequest
@@ -50,7 +55,7 @@ type Transfer struct {
 }
 
 func newTransfer(partition keyspace.Partition, needsFilter bool) *Transfer {
-	t := &Transfer{partition: partition, chunkBytes: minChunkBytes, expectedBytes: minChunkBytes}
+	t := &Transfer{partition: partition, expectedBytes: minChunkBytes}
 	if needsFilter {
 		t.filterBytes = minChunkBytes
 	}
@@ -77,8 +82,11 @@ func (t *Transfer) GetProgress() float64 {
 }
 
 // getMaxFilterBytes keeps a large filter from delaying the hot entries.
-func (t *Transfer) getMaxFilterBytes() int {
-	if t.filterBytes > maxFilterRatio*t.chunkBytes || t.filterBytes > minChunkBytes && t.IsHotPass() {
+func (t *Transfer) getMaxFilterBytes(initialChunkBytes int) int {
+	if !t.isFilterSizeKnown {
+		return min(t.filterBytes, initialChunkBytes)
+	}
+	if t.filterBytes > maxFilterRatio*max(t.chunkBytes, minChunkBytes) || t.filterBytes > minChunkBytes && t.IsHotPass() {
 		return 0
 	}
 	return t.filterBytes
@@ -86,7 +94,7 @@ func (t *Transfer) getMaxFilterBytes() int {
 
 // resizeChunks follows each installed chunk.
 func (t *Transfer) resizeChunks(chunk *wire.TransferChunk) {
-	t.chunkBytes = min(max(2*len(chunk.Entries), minChunkBytes), MaxChunkBytes)
+	t.chunkBytes = min(2*len(chunk.Entries), MaxChunkBytes)
 }
 
 // advance moves t past a chunk that was installed. needsPart is true if the node has an incomplete filter.
@@ -94,13 +102,13 @@ func (t *Transfer) advance(chunk *wire.TransferChunk, needsPart bool) {
 	if len(chunk.Filter) > 0 && !needsPart {
 		t.filterBytes = 0
 	} else if t.filterBytes > 0 && chunk.FilterBytes > 0 {
-		t.filterBytes = min(int(chunk.FilterBytes), existence.MaxBytes)
+		t.filterBytes, t.isFilterSizeKnown = min(int(chunk.FilterBytes), existence.MaxBytes), true
 	}
 	switch {
 	case !chunk.IsLast:
 		t.cursor = chunk.NextCursor
 	case t.IsHotPass():
-		t.phase, t.cursor = t.phase+1, 0
+		t.phase, t.cursor, t.shouldYield = t.phase+1, 0, true
 	case t.filterBytes > 0 && chunk.FilterBytes > 0:
 		// The last chunk is repeated with the rest of the filter.
 		t.chunkBytes = MaxChunkBytes

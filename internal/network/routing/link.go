@@ -125,8 +125,9 @@ func (l *Link) RecordInput(now clock.Instant) {
 // RecordPong ends the pending ping or handshake, opens the link, and returns the time that it took.
 func (l *Link) RecordPong(now clock.Instant) time.Duration {
 	sample := now.Sub(l.pingedAt)
+	// A paused peer's kernel accepts the connection, so a handshake can include a stall too.
 	if l.state == StateConnecting {
-		l.roundTrip = sample
+		l.roundTrip = min(sample, BriefStallDuration)
 	}
 	// The caps keep one stall from hiding the next.
 	l.roundTrip += (min(sample, l.roundTrip+StallMargin) - l.roundTrip) / 8

@@ -65,3 +65,16 @@ func TestLinkGivesUpSilentPeersAndRedialsWithBackoff(t *testing.T) {
 	l.RecordDisconnect(now, random, MaxRedialDelay)
 	expectAction(t, &l, now+20*millisecond, ActionDial)
 }
+
+func TestHandshakeDelayedByAPauseIsNoRoundTrip(t *testing.T) {
+	var l Link
+	l.RecordDial(0)
+	l.RecordPong(millisecond)
+	l.RecordPing(100 * millisecond)
+	l.RecordDisconnect(3600*millisecond, rand.New(rand.NewPCG(1, 1)), MaxRedialDelay)
+	l.RecordDial(3700 * millisecond)
+	l.RecordPong(5400 * millisecond)
+	if roundTrip := l.GetRoundTrip(); roundTrip >= time.Second {
+		t.Errorf("round trip = %v, expected less than the request timeout of 1s", roundTrip)
+	}
+}
