@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/verify/knownissue"
 )
@@ -39,4 +41,16 @@ func expectKnownRefusal(t *testing.T, read *call) {
 		symptom = errors.New(result.Reason)
 	}
 	knownissue.ExpectFailure(t, symptom)
+}
+
+func TestRestartedRegionDoesNotWaitForAnOwnerThatIsBehindTheLog(t *testing.T) {
+	f := startFleet(t, 2)
+	f.writeUnseen(priceKey)
+	f.nodes["r1-0"].get(priceKey).expectFresh(1, frontend.SourceOrigin)
+	f.stopRecords("r1-0")
+	f.writeUnseen(priceKey)
+	f.run(3 * time.Second)
+	node := f.startNode("r0-0", vfs.NewMem())
+	f.waitUntil(2*time.Second, "ready", node.IsReady)
+	expectKnownRefusal(t, node.get(priceKey))
 }

@@ -11,6 +11,7 @@ import (
 	"example.com/lodestar/internal/cache/store"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/keyspace"
+	"example.com/lodestar/internal/network/rpc"
 	"example.com/lodestar/internal/placement"
 	"example.com/lodestar/internal/verify/testsize"
 )
@@ -61,4 +62,33 @@ func TestDeadDonorOfThousandsOfPartitionsDelaysNoOthers(t *testing.T) {
 	node := f.startNode("r1-0", vfs.NewMem())
 	f.waitUntil(time.Second, "ready", node.IsReady)
 	f.waitUntil(4*time.Second, "the transfers of the other donor", func() bool { return node.warmer.recipient.CountTransfers() == manyPartitionCount/2 })
+}
+
+// A chunk has at least one entry, whatever its request allows.
+func TestLargeValuesOfManyPartitionsStayWithinTheWindow(t *testing.T) {
+	// The two donors may hold 4 MiB together, and the recipient knows only the mean size of their chunks.
+	const entryCount, valueBytes, maxQueuedCount = 2000, 100_000, 50
+	f := startFleetWithManyPartitions(t, 0)
+	for item := range entryCount {
+		entry := keyspace.Entry{Key: fmt.Appendf(nil, "catalog:{%d}", item), Value: []byte(makeIncompressibleValue(item, valueBytes)), Version: 1, Kind: keyspace.KindValue}
+		partition := f.backend.placement.PartitionCount.LocateKey(entry.Key)
+		f.nodes[fmt.Sprintf("r0-%d", partition%2)].partitions.store.Put(partition, keyspace.HashKey(entry.Key), &entry, store.PutSpeculative)
+	}
+	// The chunks share a link of 10 values a second.
+	var idleAt time.Duration
+	sentCount, queuedCount := 0, 0
+	f.world.GetSendDelay = func(_ rpc.Address, byteCount int) time.Duration {
+		if byteCount < valueBytes {
+			return 0
+		}
+		const valueDuration = 100 * time.Millisecond
+		idleAt = max(idleAt, f.world.GetElapsed()) + valueDuration
+		sentCount, queuedCount = sentCount+1, max(queuedCount, int((idleAt-f.world.GetElapsed())/valueDuration))
+		return idleAt - f.world.GetElapsed()
+	}
+	f.startNode("r1-0", vfs.NewMem())
+	f.waitUntil(time.Minute, "100 values", func() bool { return sentCount >= 100 })
+	if queuedCount > maxQueuedCount {
+		t.Errorf("%d values were queued on the link, expected at most %d", queuedCount, maxQueuedCount)
+	}
 }

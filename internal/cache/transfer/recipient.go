@@ -30,6 +30,8 @@ const (
 	busyRetryDelay = 50 * time.Millisecond
 	// maxActiveTransferCount bounds the work of each RequestChunks, and a recipient's part of a donor's queue.
 	maxActiveTransferCount = maxQueuedRequests / 4
+	// oversizedMeanChunkCount is the number of chunks over which Recipient.oversizedBytes averages.
+	oversizedMeanChunkCount = 8
 )
 
 // Outcome is how a transfer has ended.
@@ -88,6 +90,9 @@ type Recipient struct {
 	hasReceived   bool
 	window        window
 	donors        donorTable
+	// oversizedBytes is, by phase, the moving mean of the chunks' sizes, in which a chunk counts only if it exceeds its request.
+	// A chunk has at least one entry, so large values would otherwise fill the link whatever the window.
+	oversizedBytes [phaseEnded]int
 	// activeDonorCount donors have a request in flight.
 	activeDonorCount int
 	// addedLinks are the connections that only the current transfers use.
@@ -108,6 +113,7 @@ type chunkRequest struct {
 	sentAt   clock.Instant
 	// reservedBytes is the request's part of the window.
 	reservedBytes int
+	maxBytes      int
 	// isInstalled is set in the turn that ends the request. Its own entries do not raise its fences.
 	isInstalled bool
 }
@@ -148,6 +154,9 @@ func (r *Recipient) StartTransfer(partition keyspace.Partition) {
 	}
 	if r.CountTransfers() == 0 {
 		r.window, r.donors = newWindow(r.env.Now()), newDonorTable()
+		for index := range r.oversizedBytes {
+			r.oversizedBytes[index] = MaxChunkBytes
+		}
 	}
 	r.byPartition[partition] = newTransfer(partition, r.Filters.GetFilter(partition) == nil)
 	r.queued = append(r.queued, r.byPartition[partition])
@@ -273,7 +282,7 @@ func (r *Recipient) requestChunk(t *Transfer) (hasRoom bool) {
 	}
 	r.Pacing.MarkUsed()
 	chunkBytes := min(max(t.chunkBytes, initialBytes), r.getMaxChunkBytes(donor))
-	reservedBytes := chunkBytes + filterBytes
+	reservedBytes := max(chunkBytes, r.oversizedBytes[t.phase]) + filterBytes
 	if !r.hasMemoryFor(donor, reservedBytes) {
 		return true
 	}
@@ -286,7 +295,7 @@ func (r *Recipient) requestChunk(t *Transfer) (hasRoom bool) {
 	r.lastRequestID++
 	fences, floor := r.Host.RegisterFences(t.partition)
 	fences.LimitToRange(cursor)
-	t.request = &chunkRequest{id: r.lastRequestID, transfer: t, donor: donor, link: donor.selectLink(), coldCopy: cold, logID: floor.LogID, fences: fences, sentAt: now, reservedBytes: reservedBytes}
+	t.request = &chunkRequest{id: r.lastRequestID, transfer: t, donor: donor, link: donor.selectLink(), coldCopy: cold, logID: floor.LogID, fences: fences, sentAt: now, reservedBytes: reservedBytes, maxBytes: chunkBytes}
 	r.requests = append(r.requests, t.request)
 	if donor.requestCount == 0 {
 		r.activeDonorCount++
@@ -391,6 +400,7 @@ func (r *Recipient) completeRequest(request *chunkRequest, chunk *chunkBuffer) {
 		roundTrip := max(now.Sub(request.sentAt)-chunk.Wait, 0)
 		request.donor.recordChunk(now, roundTrip, chunk.Wait)
 		r.window.recordChunk(request.sentAt, now, roundTrip, request.donor.baseRoundTrip)
+		r.recordChunkSize(request, len(chunk.Entries))
 		t.resizeChunks(&chunk.TransferChunk)
 		if cold := request.coldCopy; cold != nil {
 			cold.cursor, cold.isComplete = chunk.NextCursor, chunk.IsLast
@@ -402,6 +412,14 @@ func (r *Recipient) completeRequest(request *chunkRequest, chunk *chunkBuffer) {
 		r.finishTransfer(t, Received)
 	}
 	r.requeueTransfer(t)
+}
+
+func (r *Recipient) recordChunkSize(request *chunkRequest, byteCount int) {
+	if byteCount <= request.maxBytes {
+		byteCount = 0
+	}
+	mean := &r.oversizedBytes[request.transfer.phase]
+	*mean += (byteCount - *mean) / oversizedMeanChunkCount
 }
 
 // requeueTransfer puts t before the transfers with a greater cursor. They then end together, although

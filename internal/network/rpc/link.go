@@ -191,7 +191,7 @@ func (l *Link) GetState() LinkState {
 	}
 }
 
-// GetSilence returns the time since the latest ping was sent or a message arrived.
+// GetSilence returns the time since the latest ping was sent or input arrived.
 func (l *Link) GetSilence() time.Duration {
 	return l.env.Now().Sub(max(l.core.GetPingedAt(), l.core.GetReceivedAt()))
 }
@@ -221,15 +221,19 @@ func (l *Link) Close() {
 	l.Reset()
 }
 
-// HandleMessage implements Handler.
-func (l *Link) HandleMessage(_ Conn, message wire.Message) {
+// recordInput follows a message or a part of one. A pong can wait behind a bulk transfer, so any input ends a stall.
+func (l *Link) recordInput() {
 	l.core.RecordInput(l.env.Now())
-	// A pong can wait behind a bulk transfer, so any message ends a stall.
 	if l.core.GetState() == routing.StateStalled {
 		l.core.SetStalled(false)
 		l.upSince = l.env.Now()
 		l.group.scheduleCheck(l.core.GetOverdueAt())
 	}
+}
+
+// HandleMessage implements Handler.
+func (l *Link) HandleMessage(_ Conn, message wire.Message) {
+	l.recordInput()
 	if pong, isPong := message.(*wire.Pong); !isPong {
 		l.callbacks.OnMessage(message)
 	} else if l.recordClock(pong) {

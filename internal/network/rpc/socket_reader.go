@@ -10,6 +10,7 @@ import (
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
+	"example.com/lodestar/internal/network/routing"
 )
 
 const minReadBufferBytes = 4 << 10
@@ -28,6 +29,10 @@ type socketReader struct {
 	batch       *inputBatch
 	stream      net.Conn
 	bufferLimit *ReceiveLimit
+	// link is nil unless it is the handler.
+	link *Link
+	// reportedAt is when the incomplete frame began or was last reported to link, or zero between frames.
+	reportedAt time.Time
 	// buffer grows up to maxOwnedBufferBytes.
 	buffer []byte
 	// largeTurn is the turn of the last large frame. The next frame is read and decrypted
@@ -39,7 +44,7 @@ func (s *socket) readFrames(stream net.Conn) error {
 	r := socketReader{socket: s, batch: new(inputBatch), stream: stream, buffer: make([]byte, minReadBufferBytes)}
 	defer r.largeTurn.Wait()
 	if link, isLink := s.handler.(*Link); isLink {
-		r.bufferLimit = link.callbacks.ReceiveLimit
+		r.link, r.bufferLimit = link, link.callbacks.ReceiveLimit
 	}
 	preamble := r.buffer[:len(wire.Preamble)]
 	if _, err := io.ReadFull(stream, preamble); err != nil {
@@ -56,6 +61,26 @@ func (s *socket) readFrames(stream net.Conn) error {
 		if err != nil {
 			return err
 		}
+		if filledBytes > 0 {
+			r.reportPartialFrame()
+		}
+	}
+}
+
+// reportPartialFrame follows a read that has left a frame incomplete. On a slow
+// path a large frame takes longer than a ping may, and its peer is not silent.
+func (r *socketReader) reportPartialFrame() {
+	switch {
+	case r.link == nil:
+	case r.reportedAt.IsZero():
+		r.reportedAt = time.Now()
+	case time.Since(r.reportedAt) >= routing.ProbeInterval:
+		r.reportedAt = time.Now()
+		r.loop.Do(func() {
+			if !r.isClosed {
+				r.link.recordInput()
+			}
+		})
 	}
 }
 
@@ -86,7 +111,7 @@ func (r *socketReader) parseFrames(input []byte) ([]byte, int, error) {
 		if message == nil {
 			return input, frameBytes, err
 		}
-		r.batch.messages, input = append(r.batch.messages, message), input[frameBytes:]
+		r.batch.messages, input, r.reportedAt = append(r.batch.messages, message), input[frameBytes:], time.Time{}
 		if r.batch.parser.IsFull() {
 			r.runTurn()
 		}
@@ -110,7 +135,7 @@ func (r *socketReader) readLargeFrame(prefix []byte, frameBytes int) error {
 	}
 	frame := acquireLargeBuffer(frameBytes, maxBufferBytes)[:frameBytes]
 	expiry := time.AfterFunc(maxReservedReadDuration, releaseBytes)
-	_, err = io.ReadFull(r.stream, frame[copy(frame, prefix):])
+	err = r.readRemainder(frame[copy(frame, prefix):])
 	isReserved := expiry.Stop()
 	if err == nil {
 		_, _, err = r.parseFrames(frame)
@@ -129,6 +154,19 @@ func (r *socketReader) readLargeFrame(prefix []byte, frameBytes int) error {
 	})
 	if !isReserved {
 		r.largeTurn.Wait()
+	}
+	return nil
+}
+
+// readRemainder is io.ReadFull for the end of a frame.
+func (r *socketReader) readRemainder(remainder []byte) error {
+	for len(remainder) > 0 {
+		r.reportPartialFrame()
+		readBytes, err := io.ReadAtLeast(r.stream, remainder, 1)
+		if err != nil {
+			return err
+		}
+		remainder = remainder[readBytes:]
 	}
 	return nil
 }

@@ -12,5 +12,8 @@ also went to the origin. That breaks the released rule that a busy owner causes 
 **Fix.** The busy reply carries the version of the unproved entry, in fields that a released node ignores. An asking owner that holds a later invalidation counts it as a miss.
 `TestWarmRegionDoesNotWaitForAnOwnerThatIsBehindTheLog` is now an ordinary test.
 
-**Open.** An invalidation creates no entry, so an owner that never held the key cannot tell a replaced version from a current one, and neither can the replaying node.
-Ending that wait means giving up the released rule. `TestRegionWithoutTheKeyDoesNotWaitForAnOwnerThatIsBehindTheLog` is the expected failure.
+**An owner that never held the key.** An invalidation creates no entry, so such an owner could not tell a replaced version from a current one. Each worker now keeps the versions of recent invalidations in a direct-mapped table,
+of 16 bytes per key and a thirty-second of the node's working memory in all: 65,536 keys at 256 MiB. `TestRegionWithoutTheKeyDoesNotWaitForAnOwnerThatIsBehindTheLog` was the expected failure.
+It costs one store to that table per invalidation. Entries in the store were rejected, because they would evict unread values. So was a table that never forgets, and so reads some current keys from the origin.
+
+**Open.** The asking owner still waits if it started after the invalidation, or if a later one has taken the slot. Ending that wait means giving up the released rule.
