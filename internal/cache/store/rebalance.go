@@ -13,6 +13,8 @@ const (
 	maxTurnoverRatio = 1.25
 	// Shortages are halved whenever they add up to 1/shortageWindowDivisor of the memory.
 	shortageWindowDivisor = 16
+	// A segment asks for demandMargin times its latest growth, because its index grows too and its writes come in bursts.
+	demandMargin = 2
 	// A sample cannot tell smaller shares of the entries apart than these, so they move no page.
 	minLowerShare    = 2.0 / sampleSize
 	minTurnoverShare = 4.0 / sampleSize
@@ -82,9 +84,9 @@ func (s *segment) recordShortage(request *allocation) {
 
 func (s *segment) recordDemand(byteCount int, isUnread bool) {
 	if isUnread {
-		s.unreadDemandBytes = max(s.unreadDemandBytes+byteCount, 0)
+		s.unreadDemandBytes = max(s.unreadDemandBytes+demandMargin*byteCount, 0)
 	} else {
-		s.readDemandBytes = max(s.readDemandBytes+byteCount, 0)
+		s.readDemandBytes = max(s.readDemandBytes+demandMargin*byteCount, 0)
 	}
 }
 
@@ -101,7 +103,7 @@ func (s *segment) limitDemand() {
 	}
 }
 
-// needsPage reports whether the segment's free pages are fewer than it has lately filled. Pages
+// needsPage reports whether the segment's free pages are fewer than its demand. Pages
 // that moved only after its evictions would cost it one entry for each that they hold.
 func (s *segment) needsPage() bool {
 	demandCount := (s.readDemandBytes + s.unreadDemandBytes) >> s.pageShift

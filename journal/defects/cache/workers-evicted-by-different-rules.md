@@ -19,7 +19,7 @@
 5. `ReleasePage` took from the largest segment, whatever it held.
 
 **Fix.** One sample, `sampleBuckets`, serves eviction and the comparison: 32 runs of about 16 entries, spread over the pages of leaves by a golden-ratio sequence. Its 16 lowest scores are the next victims.
-A segment asks for as many pages as it has lately filled, before it evicts. A page moves by evicting only entries that are read no more often than those that it saves, and unread entries save nothing that was read.
+A segment asks for twice the pages that it has lately filled, before it evicts; without that margin, a stream of hot entries lost 8%. A page moves by evicting only entries that are read no more often than those that it saves, and unread entries save nothing that was read.
 Between equal frequencies, turnover per page of that frequency decides, so those entries leave all segments at one rate. Aging credit and the history belong to the store. Readers are unchanged.
 
 **Wrong guess:** that shared aging would end the idle worker's case. The misses fell only to 8% in 10 rounds of the unit test, and to 1% with one history. The busy segment's history was sized for its share,
