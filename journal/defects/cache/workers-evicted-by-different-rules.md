@@ -31,3 +31,10 @@ so colliding keys were never recognized as refetches: they entered with the lowe
 
 **Cost.** A sample is about 64 prefetched cache misses per 16 evictions. A full store with demand samples every segment in each `Rebalance`. An adopted memory file keeps its layout, but the history of an earlier release matches
 no key if there are several workers, which only delays aging. Pages move at 256 KiB per millisecond at most.
+
+Hit ratios in percent, before and after, for 600,000 reads of 250,000 keys in 8 MiB. They are single runs of a temporary test, because `bench hitratio` did not finish on the busy machine.
+
+| Segments | Zipf 0.99 | Zipf 0.8 | Zipf 0.8, 5 shifts | Zipf 0.99 with scans |
+| --- | --- | --- | --- | --- |
+| 1 | 75.28, 75.27 | 52.86, 52.87 | 37.99, 38.55 | 47.61, 47.52 |
+| 4 | 74.98, 74.99 | 52.28, 52.28 | 37.76, 38.29 | 47.50, 47.41 |
