@@ -70,7 +70,7 @@ func TestLargeValuesOfManyPartitionsStayWithinTheWindow(t *testing.T) {
 	const entryCount, valueBytes, maxQueuedCount = 2000, 100_000, 50
 	f := startFleetWithManyPartitions(t, 0)
 	for item := range entryCount {
-		entry := keyspace.Entry{Key: fmt.Appendf(nil, "catalog:{%d}", item), Value: []byte(makeIncompressibleValue(item, valueBytes)), Version: 1, Kind: keyspace.KindValue}
+		entry := keyspace.Entry{Key: fmt.Appendf(nil, "catalog:{%d}", item), Value: makeIncompressibleValue(item, valueBytes), Version: 1, Kind: keyspace.KindValue}
 		partition := f.backend.placement.PartitionCount.LocateKey(entry.Key)
 		f.nodes[fmt.Sprintf("r0-%d", partition%2)].partitions.store.Put(partition, keyspace.HashKey(entry.Key), &entry, store.PutSpeculative)
 	}
