@@ -20,7 +20,7 @@ type writeHandler struct {
 func (h *writeHandler) startWrite(request *frontend.Request) {
 	deadline, memory := h.getDeadline(request), &h.options.Memory
 	switch {
-	case h.env.Now() >= deadline || h.origin.GetPendingCount() >= memory.MaxWaiterCount || h.origin.GetUnsentBytes() > memory.PeerBytes:
+	case h.env.Now() >= deadline || h.origin.GetPendingCount() >= memory.MaxWaiterCount || h.origin.GetUnsentBytes() > memory.PeerBytes || h.origin.IsCongested(request):
 		h.responder.completeWrite(request, h.responder.MakeRefusal(fill.ReasonOverloaded, 0))
 	case !h.lease.CanAnswerKey(request.Key):
 		h.responder.completeWrite(request, h.responder.MakeRefusal(fill.ReasonNameExpired, 0))

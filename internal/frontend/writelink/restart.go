@@ -51,6 +51,7 @@ func (l *Link) handleRefusal(reply *wire.WriteReply) {
 }
 
 func (l *Link) handleDisconnect() {
+	l.window.forgetWrites()
 	l.state = stateAwaitingStart
 	if !l.HasTimedOut() {
 		l.holdEndsAt = max(l.holdEndsAt, l.env.Now().Add(maxReconnectDuration))

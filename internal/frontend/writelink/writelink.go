@@ -77,6 +77,7 @@ type Link struct {
 	callbacks    Callbacks
 	pending      flow.DeadlineQueue[Write]
 	pendingBytes int
+	window       sendWindow
 	// minSendableID is past every write that has ended and may have applied.
 	minSendableID uint64
 
@@ -89,7 +90,7 @@ type Link struct {
 
 // New starts connecting to the replicas of an origin.
 func New(env rpc.Env, origins []rpc.Address, requestTimeout time.Duration, callbacks Callbacks) *Link {
-	l := &Link{env: env, callbacks: callbacks, Guard: NewGuard(env, requestTimeout)}
+	l := &Link{env: env, callbacks: callbacks, Guard: NewGuard(env, requestTimeout), window: sendWindow{requestTimeout: requestTimeout, congestedUntil: clock.Never}}
 	l.Link = originlink.New(env, origins, rpc.LinkCallbacks{OnConnect: l.handleConnect, OnMessage: l.handleMessage, OnDisconnect: l.handleDisconnect})
 	l.FollowClock()
 	rpc.Repeat(env, requestTimeout/pauseChecksPerTimeout, l.ProbeClock)
@@ -159,6 +160,7 @@ func (l *Link) sendWrite(id uint64) bool {
 		return false
 	}
 	write.SentAt = l.env.Now()
+	l.window.recordWrite(write)
 	if len(request.Value) > maxBatchedValueBytes {
 		l.SendBatch()
 	}
@@ -207,7 +209,10 @@ func (l *Link) handleConnect() {
 func (l *Link) handleMessage(message wire.Message) {
 	switch message := message.(type) {
 	case *wire.WriteReply:
-		l.handleReply(message)
+		hasExpiredBacklog := l.window.recordReply(l.env.Now(), message.ID)
+		if l.handleReply(message); hasExpiredBacklog {
+			l.Reset() // Only a close discards them. The writes behind them would expire too.
+		}
 	case *wire.BudgetState:
 		l.knownBudget.Merge(*message)
 	}
