@@ -26,13 +26,8 @@ type clusterNode struct {
 	id, host string
 	port     int
 	ranges   []*slotRange
-	// primary is nil unless the node is one of its replicas, which have no ranges.
-	primary  *clusterNode
+	// Only CLUSTER SLOTS lists replicas.
 	replicas []*clusterNode
-}
-
-func (n *clusterNode) listWithReplicas() []*clusterNode {
-	return append([]*clusterNode{n}, n.replicas...)
 }
 
 type slotRange struct {
@@ -137,7 +132,7 @@ func (c *connection) handleCluster(arguments [][]byte) []byte {
 	getTopology := func() *topology {
 		if getEndpoints := c.server.options.GetEndpoints; getEndpoints != nil {
 			epoch, endpoints := getEndpoints()
-			return newWeightedTopology(epoch, endpoints, node.GetMember(), c.stream.GetConn())
+			return newWeightedTopology(epoch, endpoints, node.GetMember(), c.stream.GetConn(), c.needsSingleSlotRange)
 		}
 		t := newTopology(c.server.listPlacements(), node.GetMember(), c.stream.GetConn().LocalAddr().String(), node.IsReady())
 		t.nodes[0].id = getNodeID(node.GetIdentity())
@@ -165,7 +160,7 @@ func (t *topology) encodeSlots() []byte {
 	output := appendArrayHeader(nil, len(t.ranges))
 	for _, slots := range t.ranges {
 		output = appendInteger(appendInteger(appendArrayHeader(output, 3+len(slots.node.replicas)), slots.first), slots.last)
-		for _, node := range slots.node.listWithReplicas() {
+		for _, node := range append([]*clusterNode{slots.node}, slots.node.replicas...) {
 			output = appendBulk(appendInteger(appendBulk(appendArrayHeader(output, 3), node.host), node.port), node.id)
 		}
 	}
@@ -180,29 +175,22 @@ func (t *topology) encodeShards(protocol protocolVersion) []byte {
 		for _, slots := range s.ranges {
 			output = appendInteger(appendInteger(output, slots.first), slots.last)
 		}
-		output = appendArrayHeader(appendBulk(output, "nodes"), 1+len(s.replicas))
-		role := "master"
-		for _, node := range s.listWithReplicas() {
-			output = appendInteger(appendBulks(protocol.appendMapHeader(output, 7), "id", node.id, "port"), node.port)
-			output = appendInteger(appendBulks(output, "ip", node.host, "endpoint", node.host, "role", role, "replication-offset"), 0)
-			output, role = appendBulks(output, "health", "online"), "replica"
-		}
+		output = protocol.appendMapHeader(appendArrayHeader(appendBulk(output, "nodes"), 1), 7)
+		output = appendInteger(appendBulks(output, "id", s.id, "port"), s.port)
+		output = appendInteger(appendBulks(output, "ip", s.host, "endpoint", s.host, "role", "master", "replication-offset"), 0)
+		output = appendBulks(output, "health", "online")
 	}
 	return output
 }
 
 func (t *topology) formatNodes() (text []byte) {
-	ownFlag := "myself,"
+	flags := "myself,master"
 	for _, s := range t.nodes {
-		role, primaryID := "master", "-"
-		if s.primary != nil {
-			role, primaryID = "slave", s.primary.id
-		}
-		text = fmt.Appendf(text, "%s %s:%d@0 %s%s %s 0 0 %d connected", s.id, s.host, s.port, ownFlag, role, primaryID, t.epoch)
+		text = fmt.Appendf(text, "%s %s:%d@0 %s - 0 0 %d connected", s.id, s.host, s.port, flags, t.epoch)
 		for _, slots := range s.ranges {
 			text = fmt.Appendf(text, " %d-%d", slots.first, slots.last)
 		}
-		text, ownFlag = append(text, '\n'), ""
+		text, flags = append(text, '\n'), "master"
 	}
 	return text
 }

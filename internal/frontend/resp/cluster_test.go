@@ -127,13 +127,25 @@ func TestClientsFollowEndpointWeights(t *testing.T) {
 		counts[client.readReply()]++
 	}
 	light, heavy := "[h :1 "+getNodeID("a")+"]", "[h :3 "+getNodeID("c")+"]"
-	lightCount, heavyCount := counts["[[:0 :16383 "+light+" "+heavy+"]]"], counts["[[:0 :16383 "+heavy+" "+light+"]]"]
+	lightCount, heavyCount := counts["[[:0 :0 "+heavy+"] [:1 :16383 "+light+"]]"], counts["[[:0 :0 "+light+"] [:1 :16383 "+heavy+"]]"]
 	// The bounds are 6.5 standard deviations from 150.
 	if lightCount+heavyCount != 600 || lightCount < 80 || lightCount > 220 {
 		t.Errorf("clients by slot map = %v, expected about 150 for a and 450 for c", counts)
 	}
-	client.send("CLUSTER SHARDS", "CLUSTER NODES")
-	client.expect("[[slots [:0 :16383] nodes [[... role master ...] [... role replica ...]]]]", "...@0 slave ...")
+}
+
+func TestOnlyIoredisGetsOtherGatewaysAsReplicas(t *testing.T) {
+	f := startFixture(t, defaultLimitBytes, func(options *Options) {
+		options.GetEndpoints = func() (uint64, []frontend.Endpoint) {
+			return 1, []frontend.Endpoint{{Name: "a", RESPAddr: "h:1", Weight: 1}, {Name: "b", RESPAddr: "h:2", Weight: 1}}
+		}
+	})
+	const singleRange, twoRanges = "[[:0 :16383 [h ...] [h ...]]]", "[[:0 :0 [h ...]] [:1 :16383 [h ...]]]"
+	for library, expected := range map[string]string{"ioredis": singleRange, "ioredis(tag)": singleRange, "phpredis": twoRanges} {
+		client := f.connect()
+		client.send("CLIENT SETINFO LIB-NAME "+library, "CLIENT SETINFO LIB-VER 1", "CLUSTER SLOTS")
+		client.expect("+OK", "+OK", expected)
+	}
 }
 
 func TestShedConnectionEndsAfterItsReplies(t *testing.T) {

@@ -56,6 +56,9 @@ type connection struct {
 	nativeVersion int
 	isTracking    bool
 	expectsMulti  bool
+	// needsSingleSlotRange is true for ioredis, which refuses a pipeline whose slots have different nodes.
+	// Other clients get several primaries, because phpredis fails over to no replica.
+	needsSingleSlotRange bool
 	// hasUsedKeys is true once the client is past the commands with which it connects.
 	hasUsedKeys bool
 	transaction *transaction

@@ -115,6 +115,9 @@ func (c *connection) handleClient(arguments [][]byte) []byte {
 		c.setName(string(arguments[0]))
 		return okReply
 	case isKeyword(subcommand, "SETINFO") && len(arguments) == 2 && (isKeyword(arguments[0], "LIB-NAME") || isKeyword(arguments[0], "LIB-VER")):
+		if isKeyword(arguments[0], "LIB-NAME") {
+			c.needsSingleSlotRange = bytes.HasPrefix(arguments[1], []byte("ioredis"))
+		}
 		return okReply
 	case isKeyword(subcommand, "LIST"):
 		return c.handleClientList(arguments)

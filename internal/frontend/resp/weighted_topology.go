@@ -13,9 +13,10 @@ import (
 
 // newWeightedTopology sends the client of conn to one endpoint, so that its page stays one
 // message. Each endpoint gets clients in proportion to its weight. Every other one with a weight
-// is its replica, because clients fail over only to nodes that their slot map names.
+// gets one slot, because clients fail over only to nodes that their slot map names.
+// With usesReplicas, they are replicas of all slots instead.
 // If no endpoint has a weight, this process takes all slots.
-func newWeightedTopology(epoch uint64, endpoints []frontend.Endpoint, self wire.Member, conn net.Conn) *topology {
+func newWeightedTopology(epoch uint64, endpoints []frontend.Endpoint, self wire.Member, conn net.Conn, usesReplicas bool) *topology {
 	ownNode := newOwnNode(self, conn.LocalAddr().String())
 	t := &topology{epoch: epoch, nodes: []*clusterNode{ownNode}}
 	var candidates []*clusterNode
@@ -37,12 +38,18 @@ func newWeightedTopology(epoch uint64, endpoints []frontend.Endpoint, self wire.
 			chosen, lowestScore = target, score
 		}
 	}
+	slot := 0
 	for _, target := range candidates {
-		if target != chosen {
-			target.primary, chosen.replicas = chosen, append(chosen.replicas, target)
+		switch {
+		case target == chosen:
+		case usesReplicas:
+			chosen.replicas = append(chosen.replicas, target)
+		default:
+			t.addRange(slot, slot, target)
+			slot++
 		}
 	}
-	t.addRange(0, keyspace.SlotCount-1, chosen)
+	t.addRange(slot, keyspace.SlotCount-1, chosen)
 	return t
 }
 

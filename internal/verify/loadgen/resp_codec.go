@@ -222,7 +222,7 @@ func (r *replyReader) readUnsolicitedReply() error {
 	return errors.Join(err, errConnectionFailed)
 }
 
-// readSlots reads the reply to CLUSTER SLOTS, which must list every slot in order. It skips the replicas.
+// readSlots reads the reply to CLUSTER SLOTS, which must list every slot in order, each with one node.
 func (r *replyReader) readSlots(nodesByAddress map[string]history.NodeID) (slots slotMap, err error) {
 	header, err := r.readElement()
 	if err != nil || header.prefix == '-' {
@@ -240,16 +240,10 @@ func (r *replyReader) readSlots(nodesByAddress map[string]history.NodeID) (slots
 			}
 			fields[index] = string(field.text)
 		}
-		elementCount, _ := strconv.Atoi(fields[0])
 		last, _ := strconv.Atoi(fields[2])
 		node := nodesByAddress[net.JoinHostPort(fields[4], fields[5])]
-		if elementCount < 3 || fields[3] != "3" || fields[1] != strconv.Itoa(nextSlot) || last < nextSlot || node == history.NoNode {
+		if fields[0] != "3" || fields[3] != "3" || fields[1] != strconv.Itoa(nextSlot) || last < nextSlot || node == history.NoNode {
 			return nil, fmt.Errorf("%w: slot range %.64q, expected one from slot %d on a known node", errMalformedReply, fields, nextSlot)
-		}
-		for range (elementCount - 3) * len(fields[3:]) {
-			if _, err := r.readElement(); err != nil {
-				return nil, err
-			}
 		}
 		slots, nextSlot = append(slots, slotRange{keyspace.Slot(last), node}), last+1
 	}
