@@ -139,8 +139,10 @@
 | [heap-above-its-share.md](defects/cache/heap-above-its-share.md) | A heap above its share took a node past `cache.memory` |
 | [hot-copy-refresh-with-recycled-key.md](defects/cache/hot-copy-refresh-with-recycled-key.md) | A hot copy was refreshed under a recycled key |
 | [lagging-family-miss-times-out.md](defects/cache/lagging-family-miss-times-out.md) | A miss of a lagging family timed out if another region had the key |
+| [large-values-stopped-the-warm-up.md](defects/cache/large-values-stopped-the-warm-up.md) | Values of 1 MB on a slow link stopped a warm-up |
 | [late-relayed-writes.md](defects/cache/late-relayed-writes.md) | A relayed write landed after its timeout |
 | [late-writes.md](defects/cache/late-writes.md) | An unknown write overtook a later one |
+| [many-partitions-stalled-the-transfer.md](defects/cache/many-partitions-stalled-the-transfer.md) | A node with thousands of partitions barely warmed |
 | [moved-node-waited-at-each-restart.md](defects/cache/moved-node-waited-at-each-restart.md) | A node whose name had moved waited again at each restart |
 | [node-confirmed-its-own-name.md](defects/cache/node-confirmed-its-own-name.md) | A node at a dead node's address confirmed its own name |
 | [pause-counted-by-the-wall-clock.md](defects/cache/pause-counted-by-the-wall-clock.md) | Evidence outlived a pause that only the wall clock counted |
@@ -151,6 +153,8 @@
 | [relayed-write-order.md](defects/cache/relayed-write-order.md) | A cancelled relayed write overwrote the next, and ordered relaying was slow |
 | [repeated-changes-evict-at-restart.md](defects/cache/repeated-changes-evict-at-restart.md) | Repeated writes of one key caused evictions at a restart |
 | [replaying-owner-blocked-other-regions.md](defects/cache/replaying-owner-blocked-other-regions.md) | A replaying node made healthy regions refuse keys |
+| [restarted-region-read-the-origin.md](defects/cache/restarted-region-read-the-origin.md) | A restarted region reads the origin beside a paused one |
+| [returning-node-caused-refusals.md](defects/cache/returning-node-caused-refusals.md) | A node's return caused refusals that its absence did not |
 | [rpc-buffer-pool.md](defects/cache/rpc-buffer-pool.md) | The RPC buffer pool grew without bound |
 | [slow-fill-and-one-write.md](defects/cache/slow-fill-and-one-write.md) | One write during a slow origin read refuses the miss |
 | [small-writes-cost-origin-reads.md](defects/cache/small-writes-cost-origin-reads.md) | Small writes through several nodes cost origin reads |
@@ -159,6 +163,7 @@
 | [truncate-during-rolling-upgrade.md](defects/cache/truncate-during-rolling-upgrade.md) | Rows that were truncated during a rolling upgrade returned |
 | [versions-fell-under-a-moved-host.md](defects/cache/versions-fell-under-a-moved-host.md) | Versions fell under a DNS name that had moved |
 | [versions-fell-under-a-moved-name.md](defects/cache/versions-fell-under-a-moved-name.md) | Versions fell under a name that had moved |
+| [workers-evicted-by-different-rules.md](defects/cache/workers-evicted-by-different-rules.md) | Workers evicted read entries while others kept unread ones |
 | [write-hold-outlasts-restart.md](defects/cache/write-hold-outlasts-restart.md) | The hold outlasted the origin's restart |
 | [written-key-starves-with-slow-origin.md](defects/cache/written-key-starves-with-slow-origin.md) | A constantly written key starved with a slow origin |
 
@@ -246,6 +251,7 @@
 | [delete-raced-an-insert.md](defects/postgres/delete-raced-an-insert.md) | DEL returned 0 for a row that it deleted |
 | [former-system-after-create-log.md](defects/postgres/former-system-after-create-log.md) | The origin returned to the cluster from before a major upgrade |
 | [identity-column-in-a-written-value.md](defects/postgres/identity-column-in-a-written-value.md) | A value with an identity column could not be written back |
+| [list-on-a-temporal-key.md](defects/postgres/list-on-a-temporal-key.md) | A list on a table with a temporal key exceeded the budget |
 | [postgres-accepted-history.md](defects/postgres/postgres-accepted-history.md) | A former primary without a slot was followed |
 | [postgres-added-default-null.md](defects/postgres/postgres-added-default-null.md) | The NULL of a column with an added default |
 | [postgres-altered-input.md](defects/postgres/postgres-altered-input.md) | A SET stored another value than it was given |
@@ -372,6 +378,9 @@
 | [burst-taken-for-overload.md](defects/routing/burst-taken-for-overload.md) | A starved Go client took one burst for an overload |
 | [client-stayed-in-a-cut-off-region.md](defects/routing/client-stayed-in-a-cut-off-region.md) | Go clients stayed on a cut-off region's gateway |
 | [client-stayed-in-two-cut-off-regions.md](defects/routing/client-stayed-in-two-cut-off-regions.md) | Go clients stayed in two regions that were cut off together |
+| [client-stayed-on-a-gateway-without-a-shard.md](defects/routing/client-stayed-on-a-gateway-without-a-shard.md) | Clients stayed on a gateway that could not serve one shard |
+| [clients-dialed-every-node-at-once.md](defects/routing/clients-dialed-every-node-at-once.md) | Clients without a gateway dialed every node at once |
+| [dead-owners-stale-keys-refused.md](defects/routing/dead-owners-stale-keys-refused.md) | A dead owner's marked-stale keys were refused |
 | [first-call-with-shards.md](defects/routing/first-call-with-shards.md) | A new client refused other shards' keys |
 | [gateway-address-without-map.md](defects/routing/gateway-address-without-map.md) | A gateway address never led to the nodes |
 | [gateway-early-write-timeout.md](defects/routing/gateway-early-write-timeout.md) | A gateway ended writes early |
@@ -385,6 +394,7 @@
 | [old-log-map-hides-nodes.md](defects/routing/old-log-map-hides-nodes.md) | A map of the old log hid every new node |
 | [read-backlog-refuses-writes.md](defects/routing/read-backlog-refuses-writes.md) | A backlog of reads made the Go client refuse writes |
 | [received-at-preceded-the-arrival.md](defects/routing/received-at-preceded-the-arrival.md) | The Go client dated replies before their arrival |
+| [recovered-panic-locked-a-dispatcher.md](defects/routing/recovered-panic-locked-a-dispatcher.md) | A recovered panic left a dispatcher locked |
 | [region-without-nodes.md](defects/routing/region-without-nodes.md) | A Go client could not start in a region without nodes |
 | [router-reused-address.md](defects/routing/router-reused-address.md) | The router took any process at a node's address for it |
 | [shared-read-outlasts-unready-shard.md](defects/routing/shared-read-outlasts-unready-shard.md) | A shared read outlasted the bound of a restarting shard |
@@ -401,6 +411,7 @@
 | [earlier-reply-marks-stale-as-fresh.md](defects/protocols/earlier-reply-marks-stale-as-fresh.md) | An earlier reply made a marked-stale one fresh |
 | [http-redirect-changes-key.md](defects/protocols/http-redirect-changes-key.md) | An HTTP redirect changed the key |
 | [http10-chunk-framing.md](defects/protocols/http10-chunk-framing.md) | HTTP/1.0 stored chunk framing |
+| [ioredis-pipelines-split-over-gateways.md](defects/protocols/ioredis-pipelines-split-over-gateways.md) | Some ioredis pipelines failed with several gateways |
 | [ipv6-redirect.md](defects/protocols/ipv6-redirect.md) | MOVED put an IPv6 host in brackets |
 | [mget-error-as-value.md](defects/protocols/mget-error-as-value.md) | rueidis returned the text of a refusal as a value |
 | [native-input-overwritten.md](defects/protocols/native-input-overwritten.md) | A native read returned another key's value |
@@ -420,12 +431,15 @@
 
 | File | Subject |
 | --- | --- |
+| [clients-took-every-descriptor.md](defects/overload/clients-took-every-descriptor.md) | Idle clients took every descriptor, and a process never reconnected |
 | [collections-under-a-cpu-quota.md](defects/overload/collections-under-a-cpu-quota.md) | Refusals long after a spike coincide with garbage collections |
 | [dependent-pipeline-overload.md](defects/overload/dependent-pipeline-overload.md) | SET, GET pipelines were refused as overload |
 | [expired-read-backlog.md](defects/overload/expired-read-backlog.md) | Replies to expired reads filled a connection |
+| [expired-writes-filled-the-link.md](defects/overload/expired-writes-filled-the-link.md) | Expired writes filled the link to the origin |
 | [free-fills-kept-their-requests.md](defects/overload/free-fills-kept-their-requests.md) | A gateway kept finished requests, and doubled its memory |
 | [http-pipeline-false-overload.md](defects/overload/http-pipeline-false-overload.md) | HTTP pipelines made an idle node refuse requests |
 | [idle-node-refused-large-requests.md](defects/overload/idle-node-refused-large-requests.md) | An idle small node refused legal requests |
+| [large-replies-outlasted-their-burst.md](defects/overload/large-replies-outlasted-their-burst.md) | Large replies outlasted their burst, and bulk reads were refused |
 | [late-replies.md](defects/overload/late-replies.md) | Replies came after the request timeout |
 | [overdue-window-ended-in-stall.md](defects/overload/overdue-window-ended-in-stall.md) | A stall gave overdue commands a second timeout |
 | [overload-at-fixed-rates.md](defects/overload/overload-at-fixed-rates.md) | Reported collapses, repeated at fixed rates |
@@ -461,6 +475,7 @@
 | [status-omitted-refusals-and-moved-hosts.md](defects/operations/status-omitted-refusals-and-moved-hosts.md) | The status omitted refusals, and its page kept a replaced host |
 | [status-omitted-stopped-gateway.md](defects/operations/status-omitted-stopped-gateway.md) | A rolling restart could stop every gateway |
 | [wait-while-a-spare-is-added.md](defects/operations/wait-while-a-spare-is-added.md) | `status --wait` could not succeed while a spare was added |
+| [waiting-origin-answered-404.md](defects/operations/waiting-origin-answered-404.md) | `warm` exited with "404 page not found" during `create-log` |
 | [warm-under-the-former-map.md](defects/operations/warm-under-the-former-map.md) | After `create-log`, `warm` succeeded and left two thirds of the rows cold |
 
 ### Tests

@@ -2,7 +2,6 @@ package status
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -39,7 +38,7 @@ func Collect(ctx context.Context, client *Client) *Fleet {
 	var processes []Process
 	expectedMembers := slices.Clone(client.Seeds)
 	latestByShard := map[int]Placement{}
-	lostGateways := map[string]Member{}
+	lostGateways := lostGatewayReports{byName: map[string][]Member{}}
 	for len(processes) < len(members) {
 		process := <-results
 		if process.Placement != nil && process.Placement.Epoch > latestByShard[process.Shard].Epoch {
@@ -53,9 +52,7 @@ func Collect(ctx context.Context, client *Client) *Fleet {
 			for _, gateway := range process.Placement.Gateways {
 				startFetch(gateway, false)
 			}
-			for _, gateway := range process.Placement.LostGateways {
-				lostGateways[gateway.Name] = gateway
-			}
+			lostGateways.addReport(&process)
 		}
 		process.Placement = nil
 		processes = append(processes, process)
@@ -80,12 +77,7 @@ func Collect(ctx context.Context, client *Client) *Fleet {
 	for _, shard := range fleet.Shards {
 		fleet.LostNodes = append(fleet.LostNodes, latestByShard[shard.Index].Lost...)
 	}
-	for _, gateway := range fleet.GetProcesses(pki.RoleGateway) {
-		delete(lostGateways, gateway.Name)
-	}
-	for _, name := range slices.Sorted(maps.Keys(lostGateways)) {
-		fleet.LostGateways = append(fleet.LostGateways, lostGateways[name])
-	}
+	fleet.LostGateways = lostGateways.listAgreed(fleet.GetProcesses(pki.RoleGateway))
 	return fleet
 }
 

@@ -20,7 +20,7 @@ type Fleet struct {
 	Processes []Process `json:"processes"`
 	// LostNodes is Placement.Lost. Processes and Regions omit them.
 	LostNodes []Member `json:"lost_nodes,omitempty"`
-	// LostGateways joins each Placement.LostGateways, apart from the names that Processes has.
+	// LostGateways lists those in the Placement.LostGateways of most log replicas, apart from the names that Processes has.
 	LostGateways []Member `json:"lost_gateways,omitempty"`
 }
 

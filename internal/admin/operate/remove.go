@@ -26,7 +26,7 @@ func (o *Operator) RemoveNode(ctx context.Context, name string) error {
 	return o.removeGateway(ctx, &gateways[index])
 }
 
-// removeGateway skips a replica that does not answer, whose list ends with its process. If that returns instead, the removal must be repeated.
+// removeGateway skips a replica that does not answer, which lists the gateway alone only until the failure grace ends.
 func (o *Operator) removeGateway(ctx context.Context, gateway *status.Process) error {
 	if gateway.State != status.StateUnreachable {
 		return fmt.Errorf("%s, expected a stopped gateway", describeState(gateway))

@@ -94,3 +94,17 @@ func TestWaitCoversASpareOnlyOnceTheConfigFileHasIt(t *testing.T) {
 		}
 	})
 }
+
+func TestGatewayIsLostOnlyIfMostReplicasMissedItsStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stopped, killed := startStoppedMember(t, "stopped", pki.RoleGateway), startStoppedMember(t, "killed", pki.RoleGateway)
+		client := &status.Client{HTTP: mockClient}
+		for _, lost := range [][]status.Member{{stopped, killed}, {killed}, nil} {
+			replica := startMockSeed(t, func(process *status.Process) { process.Placement = &status.Placement{Epoch: 1, LostGateways: lost} })
+			client.Seeds = append(client.Seeds, replica.Client.Seeds...)
+		}
+		if lost := status.Collect(t.Context(), client).LostGateways; !slices.Equal(lost, []status.Member{killed}) {
+			t.Errorf("LostGateways = %v, expected only %v", lost, killed)
+		}
+	})
+}
