@@ -25,7 +25,7 @@ type createLogCommand struct {
 	Output           string `placeholder:"DIR" help:"Create log-0, log-1 and so on in this directory, instead of on the running processes. With --dir or --origin-dir, the default is data beside the config file."`
 	Budget           *int   `placeholder:"N" help:"The fleet's budget, as for lodestar budget. It is required, because the origin's directory may be lost or an old copy."`
 	AcceptStandby    bool   `help:"With the simulated origin, accept a replica that may not have been active last, because another's directory is lost. The writes that it lacks are lost too."`
-	RestoreBackup    bool   `help:"With the simulated origin, accept a store that is a copy, or that no running cache node shows to be current. The writes that it lacks are lost."`
+	RestoreBackup    bool   `help:"With the simulated origin, accept a store that is a copy, or that no running cache node shows to be current. The writes that it lacks are lost. With PostgreSQL and origin replicas, replace the store's mappings with the config file's."`
 	AdoptSlot        bool   `help:"With PostgreSQL, state that the origin's directory, which is empty or a backup, replaces that of the fleet that owns the replication slot."`
 }
 

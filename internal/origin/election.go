@@ -37,7 +37,7 @@ type election struct {
 	vacancy         *wire.EpochReply
 	vacantTickCount int
 
-	acceptsCommits, isReplicating bool
+	acceptsCommits, isReplicating, isApplyingEdit bool
 	// endedWriteCount has not changed for stalledTickCount ticks with a write in progress.
 	endedWriteCount  uint64
 	stalledTickCount int
@@ -95,7 +95,7 @@ func (e *election) checkDisk() error {
 	return nil
 }
 
-// checkStandby returns why the replica is not wire.Eligible.
+// checkStandby returns why the replica is not wire.Eligible, or not yet ready.
 func (e *election) checkStandby() error {
 	s := e.server
 	if s.drain.isStarted || s.env.hasEnded {
@@ -103,6 +103,9 @@ func (e *election) checkStandby() error {
 	}
 	if err := cmp.Or(e.checkDisk(), s.follower.checkCaughtUp()); err != nil {
 		return err
+	}
+	if e.findUnanimousEdit() != 0 { // A rolling restart ends with its edit in force.
+		return errApplyingEdit
 	}
 	return s.getReplicated().CheckEligible()
 }
@@ -133,6 +136,7 @@ func (s *Server) buildReport() wire.OriginReplica {
 	return wire.OriginReplica{
 		Name: e.getOwnName(), Eligibility: e.getEligibility(isCurrent), Rank: e.getOwnRank(), Stored: s.publisher.sequenced,
 		HasResigned: s.drain.hasResigned, Successor: s.drain.successor, HasClientCount: true, ClientCount: s.announcer.GetClientCount(),
+		PendingEdit: s.getPendingEdit(),
 	}
 }
 
@@ -196,5 +200,6 @@ func (e *election) handleTick() {
 	s.follower.handleTick()
 	if s.publisher.epoch.granted > 0 && !s.drain.hasResigned {
 		e.advanceHandover()
+		e.applyUnanimousEdit()
 	}
 }

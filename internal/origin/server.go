@@ -59,6 +59,8 @@ type Options struct {
 	Epochs   EpochStore
 	// ReplicaStore is required if there are standbys.
 	ReplicaStore ReplicaStore
+	// Config may be nil.
+	Config ReplicatedConfig
 	// CheckDisk, unless nil, returns an error while the disk is stalled. It must not block.
 	CheckDisk func() error
 	// ScanSource supplies the rows that warm the cache nodes.

@@ -17,6 +17,7 @@ func (s *Server) GetStatus(bool) status.Process {
 	if e := s.election; e != nil {
 		process.Origin.LogEpoch, process.Origin.ActiveAddress = uint64(e.holder.Epoch), e.holder.Address
 		process.Origin.PreferredReplica = e.getPreferred()
+		process.Origin.HasPendingEdit = s.getPendingEdit() != 0
 	}
 	if s.isStandby() {
 		process.Origin.IsStandby, process.Origin.IsCopying, process.Origin.Epoch = true, s.follower.copier != nil, 0

@@ -9,6 +9,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
+
+	"example.com/lodestar/internal/security/pki"
 )
 
 // successTarget is the share of reads fresh, and of writes acknowledged, below which clients are failing.
@@ -98,6 +100,7 @@ func BuildHeadline(fleet *Fleet, traffic *Traffic) *Headline {
 	if lost := fleet.LostGateways; len(lost) > 0 {
 		h.addCause(HealthImpaired, "The fleet has lost %s.", english.Plural(len(lost), "gateway", ""))
 	}
+	h.addPendingEdits(fleet)
 	h.addStateCounts(fleet.ListAllProcesses())
 	return h
 }
@@ -138,6 +141,20 @@ func (h *Headline) addShardCauses(fleet *Fleet) {
 	}
 	if fleet.GetOrigins().HasMixedBudgets() {
 		h.addCause(HealthImpaired, "A change of the budget has reached only some shards: repeat lodestar budget.")
+	}
+}
+
+// addPendingEdits leaves the health as it is, because each rolling restart with an edit passes through this state.
+func (h *Headline) addPendingEdits(fleet *Fleet) {
+	var names []string
+	for _, replica := range fleet.GetProcesses(pki.RoleOrigin) {
+		if replica.Origin != nil && replica.Origin.HasPendingEdit {
+			names = append(names, replica.Name)
+		}
+	}
+	if len(names) > 0 {
+		h.addCause(HealthGood, "Warning: the mappings, unpromotable_standbys or failover in the config file of %s are not in force: "+
+			"give every origin replica the same file, and restart the others or run lodestar reload.", strings.Join(names, ", "))
 	}
 }
 

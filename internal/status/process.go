@@ -203,6 +203,8 @@ type Origin struct {
 	ActiveAddress string `json:"active_address,omitempty"`
 	// PreferredReplica is the one to which the origin returns. It is empty without standbys.
 	PreferredReplica string `json:"preferred_replica,omitempty"`
+	// HasPendingEdit is set on a replica that has read other mappings, unpromotable_standbys or failover than those in force.
+	HasPendingEdit bool `json:"has_pending_edit,omitempty"`
 	// BudgetRevision is the highest that the origin has seen. It is nil in a release that accepts no BudgetRequest.Revision.
 	BudgetRevision *uint64 `json:"budget_revision,omitempty"`
 	// IsBudgetAwaitingLog is set until the log can expose a copy of the origin's directory from before the last change.

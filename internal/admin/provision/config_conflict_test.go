@@ -19,10 +19,11 @@ func TestCreateLogSelectsNoMappingsOfUnknownAge(t *testing.T) {
 		return fmt.Appendf(nil, "revision = %d\n[[tables]]\nvalue_column = %q\n", revision, column)
 	}
 	directory := t.TempDir()
+	var replacement Replacement
 	check := func(column string) error {
 		database := &config.Postgres{Tables: []config.PostgresTable{{ValueColumn: column}}}
 		fleet := &config.Fleet{Origin: config.Origin{Postgres: database, Replicas: make([]config.Server, 2)}}
-		return new(Replacement).CheckLaterState(fleet, directory, nil)
+		return replacement.CheckLaterState(fleet, directory, nil)
 	}
 	requireNoError(t, check("former")) // An empty directory has no settings.
 	requireNoError(t, postgres.Create(vfs.Default, directory, 0))
@@ -30,10 +31,12 @@ func TestCreateLogSelectsNoMappingsOfUnknownAge(t *testing.T) {
 	requireNoError(t, err)
 	store, err := rowstore.Open(vfs.Default, directory, "PostgreSQL", rowstore.Options{Logger: slog.Default()})
 	requireNoError(t, err)
-	requireNoError(t, errors.Join(store.EnableWrites(), store.SaveLocalConfig(encodeSettings(1, "former")), store.SaveBackendConfig(encodeSettings(2, "reloaded")), store.Close()))
-	// The replica's own file may be older than the one that the command checks, so the stored settings outlast the log.
+	requireNoError(t, errors.Join(store.EnableWrites(), store.SaveBackendConfig(encodeSettings(2, "reloaded")), store.Close()))
+	// The command may be interrupted, and repeated with another file.
 	requireNoError(t, rowstore.Renumber(vfs.Default, directory, 0, 100))
 	expectError(t, check("former"), "has other mappings, unpromotable_standbys or failover than its config file")
 	requireNoError(t, check("reloaded"))
+	expectError(t, check("edited"), "add --restore-backup")
+	replacement.RestoresBackup = true
 	requireNoError(t, check("edited"))
 }

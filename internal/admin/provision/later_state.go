@@ -26,11 +26,11 @@ type SeenIndex struct {
 }
 
 // checkLaterState returns an error if a file of a simulated origin's store, or one of seen, shows that the store is outdated, or if it is a copy.
-// With a database, it returns one if either the stored settings or the config file are outdated, since nothing shows which.
+// With a database, it returns one if the stored settings differ from the config file, since nothing shows which is outdated.
 func (r *Replacement) checkLaterState(fleet *config.Fleet, storeName string, store *State, seen []SeenIndex) error {
-	if store.ConfigConflict != "" {
-		return fmt.Errorf("%s has other mappings, unpromotable_standbys or failover than its config file: if that has missed a reload, correct it and restart the replica; "+
-			"if the store is outdated, empty every origin replica's directory and add --adopt-slot\n%s", storeName, store.ConfigConflict)
+	if store.ConfigConflict != "" && !r.RestoresBackup {
+		return fmt.Errorf("%s has other mappings, unpromotable_standbys or failover than its config file: if the file is outdated, correct it and restart the replica; "+
+			"to put the file's in force, add --restore-backup\n%s", storeName, store.ConfigConflict)
 	}
 	if r.RestoresBackup || connector.FindProvisioner(&fleet.Origin) != nil {
 		return nil

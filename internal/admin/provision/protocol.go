@@ -139,7 +139,7 @@ type Replacement struct {
 	IsAdopting bool `json:"is_adopting"`
 	// AcceptsStandby accepts a simulated origin's replica that may lack acknowledged writes.
 	AcceptsStandby bool `json:"-"`
-	// RestoresBackup accepts a simulated origin's store that is, or may be, outdated.
+	// RestoresBackup accepts a store that is, or may be, outdated: in its rows or, with a database, in its mappings.
 	RestoresBackup bool `json:"-"`
 }
 

@@ -86,10 +86,11 @@ func Start(env *rpc.Loop, options host.Options, settings *config.Postgres) (*Ori
 	}
 	c.standbyPolicy.Store(policy)
 	c.registerStandbyMetrics(options.Registerer)
-	c.settings = &settingsStore{store: store, logger: options.Logger, hasReplicas: options.HasStandbys(), getWallTime: options.GetWallTime, apply: c.applySettings}
-	if err := c.settings.loadLocal(settings); err != nil {
+	c.settings = &settingsStore{store: store, logger: options.Logger, hasReplicas: options.HasStandbys(), apply: c.applySettings}
+	if err := c.settings.replaceLocal(settings, func() bool { return false }); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
+	options.Config = c
 	options.ListStandbyWarnings = func() []string { return c.getStandbyMonitor().listWarnings() }
 	// A write can wait for a standby indefinitely, and closing env waits for the write.
 	started, err := cdc.Start(env.GetContext(), env, store, cdc.Options{Options: options, Scheduler: task.System{}, Connector: c, DatabaseName: "PostgreSQL", MetricPrefix: metricPrefix})

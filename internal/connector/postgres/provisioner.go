@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,15 +39,21 @@ func (p Provisioner) CheckUnclaimed(ctx context.Context) error {
 
 // DescribeConfigConflict implements cdc.Provisioner.
 func (p Provisioner) DescribeConfigConflict(store *rowstore.Store) (string, error) {
-	s := &settingsStore{store: store, logger: slog.Default(), hasReplicas: true, getWallTime: time.Now}
-	if err := errors.Join(s.loadPreviousLocal(), s.loadStored()); err != nil {
+	s := &settingsStore{store: store, local: copyReloadableSettings(p.Config)}
+	if err := s.loadStored(); err != nil || s.encoded == nil || s.local.hasSameValues(s.stored) {
 		return "", err
 	}
-	if s.local = s.buildLocal(p.Config, false); s.isLocalSelected() || s.local.hasSameValues(s.stored) {
-		return "", nil
-	}
-	s.local.Revision, s.stored.Revision = 0, 0
+	s.stored.Revision = 0
 	return fmt.Sprintf("The store has:\n%s\nThe config file has:\n%s", s.stored.encode(), s.local.encode()), nil
+}
+
+// replaceStoredSettings puts the config file's settings in force. The operator has accepted any conflict.
+func (p Provisioner) replaceStoredSettings(store *rowstore.Store) error {
+	s := &settingsStore{store: store, local: copyReloadableSettings(p.Config)}
+	if err := s.loadStored(); err != nil {
+		return err
+	}
+	return s.saveLocalAsStored()
 }
 
 // ReserveVersions implements cdc.Provisioner.
@@ -76,6 +81,6 @@ func (p Provisioner) ReserveVersions(ctx context.Context, fs vfs.FS, directory s
 		if err := errors.Join(saveSlotClaim(fs, directory, shard, claim), SaveServerProbe(fs, directory, shard, serverProbe)); err != nil {
 			return fmt.Errorf("record PostgreSQL's primary in %s: %w", directory, err)
 		}
-		return nil
+		return rowstore.AccessStore(fs, directory, shard, p.replaceStoredSettings)
 	}, nil
 }

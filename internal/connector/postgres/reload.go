@@ -11,6 +11,8 @@ import (
 	"example.com/lodestar/internal/config"
 )
 
+var errBecameFenced = fmt.Errorf("failover changed to %q", config.FailoverFenced)
+
 // Reload replaces the mappings with those of settings. Only a family that is added, changed or removed has a gap.
 // It changes nothing if the database is not ready for them. It is called outside the turns.
 func (o *Origin) Reload(ctx context.Context, settings *config.Postgres) error {
@@ -29,10 +31,10 @@ func (o *Origin) Reload(ctx context.Context, settings *config.Postgres) error {
 	}
 	backend := o.GetBackend()
 	if err := c.settings.replaceLocal(settings, backend.IsActive); err != nil || !backend.IsActive() {
-		return err // An edit applies at its takeover, unless the active replica's settings change first.
+		return err // A standby only reports its edit.
 	}
 	if s, _ := backend.AwaitSession().(*session); s != nil && s.standbys != nil && c.isFenced() {
-		if err := o.replaceSession(ctx, s, fmt.Errorf("failover changed to %q", config.FailoverFenced)); err != nil {
+		if err := o.replaceSession(ctx, s, errBecameFenced); err != nil {
 			return err
 		}
 	}

@@ -2,11 +2,13 @@ package postgres
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -17,12 +19,15 @@ import (
 
 // reloadableSettings are those that outlast a takeover.
 type reloadableSettings struct {
-	// Revision orders the edits of all replicas. It is the Unix time in microseconds at which a replica
-	// first read the edit, raised above every revision that the replica had. It is 0 if no edit is known.
+	// Revision rises with each change of the settings in force. It is 0 in those of a config file.
 	Revision             int64                  `toml:"revision,omitempty"`
 	IsFenced             bool                   `toml:"is_fenced,omitempty"`
 	UnpromotableStandbys []string               `toml:"unpromotable_standbys,omitempty"`
 	Tables               []config.PostgresTable `toml:"tables"`
+}
+
+func copyReloadableSettings(settings *config.Postgres) reloadableSettings {
+	return reloadableSettings{IsFenced: settings.IsFenced(), UnpromotableStandbys: slices.Clone(settings.UnpromotableStandbys), Tables: slices.Clone(settings.Tables)}
 }
 
 func (s reloadableSettings) encode() []byte {
@@ -38,15 +43,15 @@ func (s reloadableSettings) hasSameValues(other reloadableSettings) bool {
 	return bytes.Equal(s.encode(), other.encode())
 }
 
-// settingsStore selects between the settings that the active replica has put in force and those of this replica's config file.
-// The later revision wins, so a takeover undoes no change. It is safe for concurrent use.
+// settingsStore holds the settings in force, which are replicated, and those of this replica's config file. The file's replace
+// the others only at a reload of the active replica, or once every replica has read them. It is safe for concurrent use.
 type settingsStore struct {
 	store       *rowstore.Store
 	logger      *slog.Logger
 	hasReplicas bool
-	getWallTime func() time.Time
 	// apply passes the selected settings to the connector.
-	apply func(reloadableSettings)
+	apply       func(reloadableSettings)
+	pendingEdit atomic.Uint64
 
 	mutex sync.Mutex // guards the fields below
 	// history is nil until the first session.
@@ -54,59 +59,32 @@ type settingsStore struct {
 	// stored is decoded from encoded, and is zero if that is nil.
 	local, stored reloadableSettings
 	encoded       []byte
+	hasSaved      bool
 }
 
-// loadLocal takes the settings with which the process has started.
-func (s *settingsStore) loadLocal(settings *config.Postgres) error {
-	if err := s.loadPreviousLocal(); err != nil {
-		return err
-	}
-	return s.replaceLocal(settings, func() bool { return false })
-}
-
-func (s *settingsStore) loadPreviousLocal() error {
-	encoded, err := s.store.LoadLocalConfig()
-	if err != nil {
-		return fmt.Errorf("load the mappings of the previous start: %w", err)
-	}
-	if err := toml.Unmarshal(encoded, &s.local); err != nil {
-		s.logger.Warn("ignoring the damaged record of the previous start's mappings", "error", err)
-		s.local = reloadableSettings{}
-	}
-	return nil
-}
-
-// buildLocal returns the successor of s.local for a config file with settings.
-func (s *settingsStore) buildLocal(settings *config.Postgres, appliesNow bool) reloadableSettings {
-	next := reloadableSettings{s.local.Revision, settings.IsFenced(), slices.Clone(settings.UnpromotableStandbys), slices.Clone(settings.Tables)}
-	// The file of a replica with an empty directory may be of any age.
-	if appliesNow || len(s.local.Tables) > 0 && !next.hasSameValues(s.local) {
-		next.Revision = max(s.getWallTime().UnixMicro(), s.local.Revision+1, s.stored.Revision+1)
-	}
-	return next
-}
-
-// replaceLocal takes the settings of the config file. On the active replica they count as an edit even if they are unchanged.
+// replaceLocal takes the settings of the config file. On the active replica they take a new revision even if they are unchanged.
 func (s *settingsStore) replaceLocal(settings *config.Postgres, isActive func() bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.loadStored(); err != nil {
 		return err
 	}
-	appliesNow := isActive()
-	next := s.buildLocal(settings, appliesNow)
-	if encoded := next.encode(); s.hasReplicas && !bytes.Equal(encoded, s.local.encode()) {
-		if err := s.store.SaveLocalConfig(encoded); err != nil {
-			return fmt.Errorf("save the mappings of the config file: %w", err)
-		}
+	defer s.applySelected()
+	if s.local = copyReloadableSettings(settings); !isActive() {
+		return nil
 	}
-	if s.local = next; appliesNow && s.history != nil {
-		if err := s.saveLocalAsStored(); err != nil {
-			return err
-		}
+	return s.saveLocalAsStored()
+}
+
+// applyEdit reports whether it has put the file's settings in force.
+func (s *settingsStore) applyEdit(edit uint64) (bool, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if edit != s.pendingEdit.Load() {
+		return false, nil
 	}
-	s.applySelected()
-	return nil
+	defer s.applySelected()
+	return true, s.saveLocalAsStored()
 }
 
 // refresh follows the store, which another replica may have changed.
@@ -125,25 +103,31 @@ func (s *settingsStore) refresh() error {
 func (s *settingsStore) saveSelected(history *cdc.History) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.history = history; s.isLocalSelected() {
-		return s.saveLocalAsStored()
+	if s.history == nil && s.hasSaved {
+		history.RecordMetadataChange(false)
 	}
-	if !s.local.hasSameValues(s.stored) {
-		s.logger.Warn("keeping the mappings, unpromotable_standbys and failover that were in force, although this replica last read others from its config file: correct the file, and run lodestar reload")
+	switch s.history = history; {
+	case s.local.hasSameValues(s.stored):
+	case s.isLocalSelected():
+		return s.saveLocalAsStored()
+	default:
+		s.logger.Warn("keeping the mappings, unpromotable_standbys and failover in force, although this replica's config file has others: they apply once every replica has read them, or at lodestar reload")
 	}
 	return nil
 }
 
-func (s *settingsStore) isLocalSelected() bool {
-	return !s.hasReplicas || s.encoded == nil || s.local.Revision > s.stored.Revision
-}
+func (s *settingsStore) isLocalSelected() bool { return !s.hasReplicas || s.encoded == nil }
 
 func (s *settingsStore) applySelected() {
-	selected := s.stored
+	selected, edit := s.stored, uint64(0)
 	if s.isLocalSelected() {
 		selected = s.local
+	} else if !s.local.hasSameValues(s.stored) {
+		digest := sha256.Sum256(slices.Concat(s.encoded, []byte{0}, s.local.encode()))
+		edit = binary.BigEndian.Uint64(digest[:]) | 1
 	}
 	s.apply(selected)
+	s.pendingEdit.Store(edit)
 }
 
 func (s *settingsStore) loadStored() error {
@@ -160,20 +144,42 @@ func (s *settingsStore) loadStored() error {
 	return nil
 }
 
-// saveLocalAsStored keeps the edit's revision, so an edit that another replica has read since still applies at that one's takeover.
+// saveLocalAsStored stores nothing for an origin that has never had replicas.
 func (s *settingsStore) saveLocalAsStored() error {
-	next := s.local
-	next.Revision = max(next.Revision, s.stored.Revision) // A single origin's file applies whatever its revision.
-	encoded := next.encode()
-	if !s.hasReplicas && s.encoded == nil || bytes.Equal(encoded, s.encoded) {
+	if !s.hasReplicas && s.encoded == nil {
 		return nil
 	}
+	next := s.local
+	next.Revision = s.stored.Revision + 1
+	encoded := next.encode()
 	if err := s.store.SaveBackendConfig(encoded); err != nil {
 		return fmt.Errorf("%w: %w", cdc.ErrStore, err)
 	}
-	s.stored, s.encoded = next, encoded
-	s.history.RecordMetadataChange(false)
+	if s.stored, s.encoded, s.hasSaved = next, encoded, true; s.history != nil {
+		s.history.RecordMetadataChange(false)
+	}
 	return nil
+}
+
+// GetPendingEdit implements origin.ReplicatedConfig.
+func (c *connector) GetPendingEdit() uint64 { return c.settings.pendingEdit.Load() }
+
+// ApplyEdit implements origin.ReplicatedConfig.
+func (c *connector) ApplyEdit(edit uint64) error {
+	isApplied, err := c.settings.applyEdit(edit)
+	if !isApplied || err != nil {
+		return err
+	}
+	c.logger.Info("applied the mappings, unpromotable_standbys and failover that every replica has read from its config file")
+	c.endUnfencedSession()
+	return nil
+}
+
+// endUnfencedSession ends a session that monitors the standbys although "fenced" has come into force.
+func (c *connector) endUnfencedSession() {
+	if s := c.session.Load(); s != nil && s.standbys != nil && c.isFenced() {
+		s.fail(errBecameFenced)
+	}
 }
 
 // applySettings is the apply of c.settings.

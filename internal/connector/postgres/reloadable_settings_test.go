@@ -46,7 +46,7 @@ func TestTakeoverKeepsAReloadThatTheStandbyMissed(t *testing.T) {
 	}
 }
 
-func TestTakeoverAppliesAnEditUnlessAReloadFollowedIt(t *testing.T) {
+func TestRollingRestartAppliesAnEditUnlessAReloadFollowedIt(t *testing.T) {
 	for name, expected := range map[string]string{"rolling restart": "first", "later reload": "1.00"} {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t, productsSchema)
@@ -56,9 +56,12 @@ func TestTakeoverAppliesAnEditUnlessAReloadFollowedIt(t *testing.T) {
 			second = f.restartReplica(f.restartReplica(second, 1), 1)
 			if name == "later reload" {
 				f.requireNoError(first.Reload(t.Context(), original))
+				f.config = original
 			}
 			first.stop()
 			f.waitUntilActive(second)
+			f.expectColumn(priceTable.ValueColumn, second)
+			f.waitUntilEligible(f.startReplica(0))
 			f.execute("UPDATE products SET name = 'first' WHERE id = 1")
 			f.expectValue("price:{1}", expected)
 		})
@@ -74,7 +77,8 @@ func (f *testFleet) restartWithEditActiveFirst(active, standby *testReplica) str
 	active = f.waitUntilEligible(f.startReplica(0))
 	standby.stop()
 	f.waitUntilActive(active)
-	return f.connector.mappings.Load().families[0].ValueColumn
+	f.waitUntilEligible(f.startReplica(1))
+	return f.getValueColumn()
 }
 
 func TestTakeoverWithTheMappingsInForceKeepsAnotherReplicasEdit(t *testing.T) {

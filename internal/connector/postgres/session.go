@@ -246,6 +246,7 @@ func (s *session) Resume() error {
 	s.goroutines.Go(s.writer.maintainExtraConnections)
 	s.monitorSlotCopies()
 	s.session.Store(s)
+	s.endUnfencedSession()
 	return nil
 }
 

@@ -1,15 +1,29 @@
 package postgres
 
 import (
-	"errors"
-	"fmt"
-	"log/slog"
 	"testing"
-	"time"
 
 	"example.com/lodestar/internal/config"
-	"example.com/lodestar/internal/verify/knownissue"
+	"example.com/lodestar/internal/origin/rowstore"
 )
+
+func (f *testFleet) getValueColumn() string {
+	return f.connector.mappings.Load().families[0].ValueColumn
+}
+
+// expectColumn checks the active replica's mapping, and the replicas whose status reports another one.
+func (f *testFleet) expectColumn(expected string, pendingReplicas ...*testReplica) {
+	f.Helper()
+	if column := f.getValueColumn(); column != expected {
+		f.Fatalf("the value column is %s, expected %s", column, expected)
+	}
+	for index, r := range pendingReplicas {
+		var hasPendingEdit bool
+		if r.env.Do(func() { hasPendingEdit = r.GetStatus(false).Origin.HasPendingEdit }); !hasPendingEdit {
+			f.Errorf("has_pending_edit of pendingReplicas[%d] is false, expected true", index)
+		}
+	}
+}
 
 func TestRollingRestartAppliesTheLaterOfTwoEdits(t *testing.T) {
 	f := newFleet(t, productsSchema)
@@ -22,6 +36,7 @@ func TestRollingRestartAppliesTheLaterOfTwoEdits(t *testing.T) {
 	f.expectValue("price:{1}", "1")
 }
 
+// Until the first replica has the edit too, the second one cannot tell it from an edit that the reload has replaced.
 func TestRestartWithAnEditBeforeThePreviousChangeHasArrived(t *testing.T) {
 	f := newFleet(t, productsSchema)
 	first, second := f.startReplicas()
@@ -34,20 +49,13 @@ func TestRestartWithAnEditBeforeThePreviousChangeHasArrived(t *testing.T) {
 	second = f.waitUntilEligible(f.startReplica(1))
 	first.stop()
 	f.waitUntilActive(second)
+	f.expectColumn("name", second)
+	f.waitUntilEligible(f.startReplica(0))
+	f.expectColumn("id")
 	f.expectValue("price:{1}", "1")
 }
 
-func TestEditFollowsEveryKnownRevisionWithASlowClock(t *testing.T) {
-	s := &settingsStore{logger: slog.Default(), getWallTime: func() time.Time { return time.UnixMicro(1) }}
-	for _, revisions := range [][2]int64{{7, 9}, {9, 7}} {
-		s.local, s.stored.Revision = reloadableSettings{Revision: revisions[0], Tables: []config.PostgresTable{priceTable}}, revisions[1]
-		if revision := s.buildLocal(&config.Postgres{Tables: []config.PostgresTable{offerTable}}, false).Revision; revision != 10 {
-			t.Errorf("the revision after %v is %d, expected 10", revisions, revision)
-		}
-	}
-}
-
-// Only the first replica ever read the edit, so the second one's restart reads no change.
+// Only the first replica ever read the edit, so the second one's file has never changed.
 func TestRevertOnAStandbyReachesTheActiveReplica(t *testing.T) {
 	f := newFleet(t, productsSchema)
 	first, second := f.startReplicas()
@@ -55,14 +63,10 @@ func TestRevertOnAStandbyReachesTheActiveReplica(t *testing.T) {
 	first.stop()
 	f.waitUntilActive(second)
 	f.waitUntilEligible(f.startReplica(0)) // It reads the original file.
-	var symptom error
-	if column := second.connector.mappings.Load().families[0].ValueColumn; column != priceTable.ValueColumn {
-		symptom = fmt.Errorf("the value column is %s, expected %s", column, priceTable.ValueColumn)
-	}
-	knownissue.ExpectFailure(t, symptom)
+	f.expectColumn(priceTable.ValueColumn)
 }
 
-// The second replica's file has missed the later edit, but its start gives the earlier one a later revision.
+// The second replica's file has missed the later edit.
 func TestReplicaThatReadsAnEarlierEditLateKeepsTheLaterOne(t *testing.T) {
 	f := newFleet(t, productsSchema)
 	first, second := f.startReplicas()
@@ -77,13 +81,55 @@ func TestReplicaThatReadsAnEarlierEditLateKeepsTheLaterOne(t *testing.T) {
 	f.waitUntilSettingsAreReplicated(first, second)
 	first.stop()
 	f.waitUntilActive(second)
-	var symptom error
-	if column := second.connector.mappings.Load().families[0].ValueColumn; column == "name" {
-		symptom = errors.New("the value column is name, expected id")
-	} else if column != "id" {
-		t.Fatalf("the value column is %s, expected that of an edit", column)
-	}
-	knownissue.ExpectFailure(t, symptom)
+	f.expectColumn("id", second)
+}
+
+// The replica that is down has the only file with the reload's settings.
+func TestEditNeedsEveryReplica(t *testing.T) {
+	f := newFleet(t, productsSchema)
+	f.replicaCount = 3
+	f.start(priceTable).expectValue("price:{1}", "1.00")
+	first := &testReplica{f.origin, f.stopOrigin}
+	second, third := f.waitUntilEligible(f.startReplica(1)), f.waitUntilEligible(f.startReplica(2))
+	f.requireNoError(first.Reload(t.Context(), f.buildNameConfig()))
+	third.stop()
+	first.stop()
+	f.waitUntilActive(second)
+	third = f.waitUntilEligible(f.startReplica(2))
+	f.expectColumn("name", second, third)
+	f.waitUntilEligible(f.startReplica(0))
+	f.expectColumn(priceTable.ValueColumn)
+}
+
+// The log's leader can repeat a replica's report after that has reloaded the settings in force, and died.
+func TestReportFromBeforeAReloadAppliesNoEdit(t *testing.T) {
+	f := newFleet(t, productsSchema)
+	first, second := f.startReplicas()
+	f.waitUntilSettingsAreReplicated(first, second)
+	f.requireNoError(second.Reload(t.Context(), f.buildNameConfig()))
+	reported := second.connector.GetPendingEdit()
+	f.requireNoError(first.Reload(t.Context(), f.config))
+	first.stop()
+	f.waitUntilActive(second)
+	f.requireNoError(second.connector.ApplyEdit(reported))
+	f.expectColumn(priceTable.ValueColumn, second)
+}
+
+func TestCreateLogPutsItsConfigFileInForce(t *testing.T) {
+	f := newFleet(t, productsSchema)
+	f.start(priceTable).stopOrigin()
+	backup := f.createOtherDirectory(true)
+	f.requireNoError(rowstore.AccessStore(backup, "/origin", 0, func(store *rowstore.Store) error {
+		return store.SaveBackendConfig(copyReloadableSettings(f.buildNameConfig()).encode())
+	}))
+	f.requireNoError(f.provisionNewLog(backup, true))
+	f.requireNoError(rowstore.ReadStore(backup, "/origin", 0, func(store *rowstore.Store) error {
+		conflict, err := Provisioner{f.config}.DescribeConfigConflict(store)
+		if conflict != "" {
+			t.Errorf("the conflict is %q, expected none", conflict)
+		}
+		return err
+	}))
 }
 
 // takeOver calls stopActive, and expects the session of successor to have a standby monitor unless isFenced is set.
@@ -124,13 +170,21 @@ func TestRollingRestartChangesTheFailoverSetting(t *testing.T) {
 	first, second := f.startReplicas()
 	f.config.Failover = config.FailoverFenced
 	second = f.restartReplica(second, 1)
-	f.takeOver(first.stop, second, true)
-
-	// The second replica still has the former file when it takes over again.
+	f.takeOver(first.stop, second, false)
 	first = f.waitUntilEligible(f.startReplica(0))
+	f.waitUntil("the session is fenced", func() bool {
+		s, _ := f.backend.AwaitSession().(*session)
+		return s != nil && s.standbys == nil
+	})
+	f.expectFenced(true)
+
 	f.config.Failover = config.FailoverStandbyAck
 	first = f.restartReplica(first, 0)
 	f.takeOver(second.stop, first, false)
+	second = f.waitUntilEligible(f.startReplica(1))
+
+	// The second replica has the former file when it takes over again.
+	second.stop()
 	f.config.Failover = config.FailoverFenced
 	second = f.waitUntilEligible(f.startReplica(1))
 	f.waitUntilSettingsAreReplicated(first, second)

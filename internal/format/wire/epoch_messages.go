@@ -64,6 +64,9 @@ func (m *EpochQuery) Code(c *Codec) {
 	if c.HasFieldsOf(Version6) {
 		m.Replica.codeClientCount(c)
 	}
+	if c.HasFieldsOf(Version7) {
+		Int(c, &m.Replica.PendingEdit)
+	}
 }
 
 // EpochReply answers the EpochQuery with the same SentAt. It covers every entry
@@ -108,6 +111,11 @@ func (m *EpochReply) Code(c *Codec) {
 	if c.HasFieldsOf(Version6) {
 		for index := range m.Replicas {
 			m.Replicas[index].codeClientCount(c)
+		}
+	}
+	if c.HasFieldsOf(Version7) {
+		for index := range m.Replicas {
+			Int(c, &m.Replicas[index].PendingEdit)
 		}
 	}
 }

@@ -31,6 +31,8 @@ type OriginReplica struct {
 	// HasClientCount is false after a replica or a log of an earlier release.
 	HasClientCount bool
 	ClientCount    int
+	// PendingEdit (Version7) identifies its config file's settings together with those in force, or is 0 if they are the same.
+	PendingEdit uint64
 }
 
 // codeClientCount codes the fields that follow all of a message's earlier ones.

@@ -13,8 +13,10 @@ const (
 	// Version5 adds origin replicas.
 	Version5 Version = 5
 	// Version6 adds conditional writes, and the client counts of origin replicas.
-	Version6      Version = 6
-	LatestVersion         = Version6
+	Version6 Version = 6
+	// Version7 adds the pending edits of origin replicas.
+	Version7      Version = 7
+	LatestVersion         = Version7
 )
 
 // HasFieldsOf reports whether to code the fields that version appended to a message.

@@ -19,7 +19,7 @@ type Provisioner interface {
 	CreateStore(fs vfs.FS, directory string, start keyspace.Index) error
 	// CheckUnclaimed returns an error that wraps ErrClaimed unless a new fleet may use the change stream. It changes nothing.
 	CheckUnclaimed(ctx context.Context) error
-	// DescribeConfigConflict returns how the config file differs from the replicated settings in store, or "" unless a start would keep those.
+	// DescribeConfigConflict returns how the config file differs from the replicated settings in store, or "" if it does not.
 	DescribeConfigConflict(store *rowstore.Store) (string, error)
 	// ReserveVersions returns an index above every version that an earlier log of the database has assigned. It changes nothing in
 	// directory, which may be lost or an old copy. The caller renumbers or creates that, which drops the State, and then calls finish.

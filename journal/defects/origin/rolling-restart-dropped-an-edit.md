@@ -18,9 +18,9 @@
 - **Rejected, not built:** the file's mtime, which a rollback by `mv` or `cp -p` sets to the past.
 - **Tests:** `TestRollingRestartAppliesTheLaterOfTwoEdits`, `TestRestartWithAnEditBeforeThePreviousChangeHasArrived`, `TestTakeoverKeepsTheFailoverSettingInForce` and the others in `settings_order_test.go`, with mutants.
 - **Cost:** a reload used to supersede every pending edit. It now does so only if the standby's clock is not ahead by more than the time between the two.
-- **Open:** a standby sends no edit to the active replica, so a reversal that only it has read waits for its takeover (`TestRevertOnAStandbyReachesTheActiveReplica`).
+- **Left open then:** a standby sends no edit to the active replica, so a reversal that only it has read waits for its takeover (`TestRevertOnAStandbyReachesTheActiveReplica`).
 
-## Open: an old edit that is read late undoes a reload
+## An old edit that is read late undoes a reload
 
 - **Found by:** another independent model tester, on real processes. The fix above caused it.
 - **Symptom:** a replica was down for two reloads, and its file had only the first edit. After its takeover, `STRICT` returned the first edit's column: in 2 of 2 runs with that fix, and in 0 of 2 before it.
@@ -29,4 +29,4 @@
 - **Not built:**
   - Ignoring an edit whose values the active replica has replaced. A rollback by a rolling restart has such values too, and would be dropped. The stored settings would also need a history.
   - Undoing the fix. It dropped an edit that every file had, whereas this needs files that differ, after a `reload` that reported the unreachable replica.
-- **Test:** `TestReplicaThatReadsAnEarlierEditLateKeepsTheLaterOne`, an expected failure.
+- **Test:** `TestReplicaThatReadsAnEarlierEditLateKeepsTheLaterOne`. [Agreement of the replicas](clock-order-undid-a-reload.md) has since replaced the order.
