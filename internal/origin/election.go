@@ -197,6 +197,7 @@ func (e *election) handleTick() {
 	if e.peerTickCount++; e.vacancy != nil {
 		e.vacantTickCount++
 	}
+	s.announcer.HandleTick()
 	s.follower.handleTick()
 	if s.publisher.epoch.granted > 0 && !s.drain.hasResigned {
 		e.advanceHandover()

@@ -1,6 +1,7 @@
 package wire
 
 // ActivationQuery asks an origin replica for its Activation, now and at each change. It needs Version5.
+// From Version7 on it is repeated, without a reply, to show that the sender still reaches the replica.
 type ActivationQuery struct{}
 
 // Type implements Message.

@@ -14,7 +14,7 @@ const (
 	Version5 Version = 5
 	// Version6 adds conditional writes, and the client counts of origin replicas.
 	Version6 Version = 6
-	// Version7 adds the pending edits of origin replicas.
+	// Version7 adds the pending edits of origin replicas, and the repeated ActivationQuery.
 	Version7      Version = 7
 	LatestVersion         = Version7
 )

@@ -11,6 +11,9 @@ import (
 	"example.com/lodestar/internal/network/rpc"
 )
 
+// queryInterval is the period at which a Link shows each replica that it still reaches it.
+const queryInterval = time.Second
+
 // replica is the connection to one origin replica, and what that has announced on it.
 type replica struct {
 	link       *rpc.Link
@@ -47,8 +50,22 @@ func New(env rpc.Env, addresses []rpc.Address, callbacks rpc.LinkCallbacks) *Lin
 		})
 		l.replicas = append(l.replicas, r)
 	}
-	l.Link = l.replicas[0].link
+	if l.Link = l.replicas[0].link; l.HasStandbys() {
+		env.After(queryInterval, l.repeatQueries)
+	}
 	return l
+}
+
+func (l *Link) repeatQueries() {
+	if l.isClosed {
+		return
+	}
+	for _, r := range l.replicas {
+		if r.link.GetVersion() >= wire.Version7 {
+			r.link.Send(&wire.ActivationQuery{})
+		}
+	}
+	l.env.After(queryInterval, l.repeatQueries)
 }
 
 // HasStandbys reports whether the shard has several replicas.

@@ -39,6 +39,32 @@ func TestOriginThatNoClientReachesHandsOver(t *testing.T) {
 	}
 }
 
+// The client's connection stays open at the active replica, where no packet of it arrives.
+func TestOriginThatIsCutOffFromConnectedClientsHandsOver(t *testing.T) {
+	t.Parallel()
+	replicas := startReplicas(t, 64)
+	startLink(replicas)
+	replicas[0].world.Run(time.Second)
+	requireNoError(t, blockActiveReplica(replicas))
+}
+
+func TestOriginWithAnIdleClientStaysActive(t *testing.T) {
+	t.Parallel()
+	replicas := startReplicas(t, 64)
+	first := replicas[0]
+	startLink(replicas)
+	first.world.Run(time.Second)
+	// Only the standbys have this client, and it keeps connecting anew.
+	for range 15 {
+		client := first.world.Start(rpc.Address{Region: "r0", HostPort: "client:2"})
+		originlink.New(client, []rpc.Address{replicas[1].getAddress(), replicas[2].getAddress()}, rpc.LinkCallbacks{OnMessage: func(wire.Message) {}})
+		if first.world.RunUntil(time.Second, func() bool { return !isActive(first) }) {
+			t.Fatal("the first replica has handed over, expected it to stay active for its idle client")
+		}
+		client.Kill()
+	}
+}
+
 // blockActiveReplica drops the client's packets to the first replica, and returns an error unless another takes over.
 func blockActiveReplica(replicas []*harness) error {
 	first := replicas[0]

@@ -7,4 +7,4 @@
 - **Wrong guess:** the successor first waited only if an eligible peer had clients. The resigning holder is not eligible, so with one standby the former process still claimed at once.
 - **Tests:** `TestFormerProcessOfAMovedReplicaIsNotActivated` and `TestOriginThatNoClientReachesHandsOver`, with three mutants. The second was a known issue's.
 - **Open:** the two processes still share a name in the log's roster and, with PostgreSQL, a replication slot. Replicating the replicas' addresses would exclude the former one.
-  A holder counts a connection that a partition has silenced, which `TestOriginThatIsCutOffFromConnectedClientsHandsOver` shows.
+  A holder also [counted connections that a partition had silenced](silenced-clients-were-counted.md).
