@@ -132,7 +132,7 @@ func (r *raftDriver) updateWitness(p *peer) {
 			offer: r.drawStopID(), WitnessedStop: wire.WitnessedStop{ID: status.StopID, ReplicaIndex: p.rank},
 			lastStopID: status.StopID, stoppedRunID: status.RunID, acceptedAt: r.env.Now(),
 		}
-	case w.ID != 0 && w.NextRunID == 0 && r.env.Now().Sub(w.acceptedAt) >= stopLifetime:
+	case w.ID != 0 && w.NextRunID == 0 && r.hasStopExpired():
 		w.WitnessedStop = wire.WitnessedStop{}
 	case w.ID == 0 || w.ReplicaIndex != p.rank || status.RunID == w.stoppedRunID || status.RunID == w.NextRunID:
 		return
@@ -142,6 +142,11 @@ func (r *raftDriver) updateWitness(p *peer) {
 		w.WitnessedStop = wire.WitnessedStop{}
 	}
 	r.broadcastStatus()
+}
+
+// hasStopExpired also counts a forward step of the wall clock, which may make up for a pause that Now has omitted.
+func (r *raftDriver) hasStopExpired() bool {
+	return r.env.Now().Sub(r.witness.acceptedAt) >= stopLifetime || r.env.GetStepDetector().GetSteppedAt() >= r.witness.acceptedAt
 }
 
 // endWitnessedStop must precede each Raft message from rank. With a third voter, a leader could confirm a run.

@@ -58,6 +58,20 @@ func TestSuccessorAtTheWitnessesAddressAndItsFormerProcessFormNoTwoQuorums(t *te
 	}
 }
 
+// The step may make up for a pause that the monotonic clock has omitted, in which the witness was replaced.
+func TestWitnessConfirmsNoStopFromBeforeAStepOfItsWallClock(t *testing.T) {
+	c := startCluster(t, nil)
+	stopBesideWitness(c)
+	c.servers[0].process.StepWallClock(stopExpiryDelay)
+	c.startReplica(1)
+	if c.Run(5 * time.Second); c.servers[1].recovery.isVerified() {
+		t.Fatal("the stopped replica is verified, expected it to wait for the third")
+	}
+	c.startAll()
+	c.waitUntilReady()
+	c.checkAllRecords()
+}
+
 // Replica 1 would give the stop's holder a quorum, so the successor and replica 2 must not have one.
 func TestSuccessorOfAHungWitnessJoinsOnlyAfterTheStopHasExpired(t *testing.T) {
 	c := startCluster(t, nil)
