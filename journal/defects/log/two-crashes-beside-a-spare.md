@@ -4,6 +4,6 @@
 
 **Cause.** The spare is still a learner, so the voters are those of a log of three. The restarted one must hear the other crashed voter, as in [the undecidable case](log-restart-with-one-replica-down.md#what-remained-open).
 
-**Open.** The log is unchanged. The manual now states the rule and the window. The known issues list this stop and that of [the dead spare](../../decisions/log-model.md#who-must-wait-for-a-dead-spare).
+**Open.** The log is unchanged, because [a fix would break another promise](../../decisions/impossible-guarantees.md#three-of-four-log-replicas). The manual now states the rule and the window. The known issues list this stop and that of [the dead spare](../../decisions/log-model.md#who-must-wait-for-a-dead-spare).
 
 **Tests.** `TestLogResumesWhenOneOfTwoCrashedReplicasReturnsBesideASpare` and `TestRegularReplicasElectALeaderWithoutTheSpareThatVoted` are expected failures. Both require that the log resumes once the last replica returns.

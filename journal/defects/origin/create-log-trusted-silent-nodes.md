@@ -13,4 +13,4 @@
   - `--restore-backup` for every stopped fleet: it is sound, but breaks the procedure of release 5d96ac2b.
 - **Tests:** `TestCreateLogRefusesAStoreThatAStoppedNodeHasPassed`, `TestCreateLogWaitsForANodeThatHasFollowedTheLog`, `TestCopyOfADirectoryNeedsARestore` and `TestOutdatedSourceNeedsARestore`, with two mutants.
 - **Cost:** four syncs at each start of an origin. A current store needs the flag too if it was moved to another file system or had its owner changed after the log's loss, or if every node has restarted since.
-- **Open:** a volume's snapshot on a stopped fleet (`TestCreateLogOnAStoppedFleetRefusesASnapshotOfTheVolume`), or beside a running node that missed every later write or owns no partition. A directory that release 5d96ac2b wrote last has no marker.
+- **Open:** a volume's snapshot on a stopped fleet (`TestCreateLogOnAStoppedFleetRefusesASnapshotOfTheVolume`), or beside a running node that missed every later write or owns no partition. A directory that release 5d96ac2b wrote last has no marker. [No check covers every case](../../decisions/impossible-guarantees.md#an-outdated-snapshot-of-the-origins-volume).
