@@ -59,6 +59,11 @@ func (s *Server) isBudgetAwaitingLog() bool {
 	return !s.publisher.isVerified || !s.budget.isChangeSaved() || record != nil && (record.index == 0 || record.index > s.publisher.sequenced)
 }
 
+// isBudgetAwaitingDatabase reports whether a restore of the fleet's own disks could still undo the last change.
+func (s *Server) isBudgetAwaitingDatabase() bool {
+	return s.options.IsBudgetRecorded != nil && !s.options.IsBudgetRecorded(s.GetKnownBudget())
+}
+
 // isCeilingOutdated reports whether a successor would start with a higher budget in force than this origin has.
 func (s *Server) isCeilingOutdated() bool {
 	return s.options.HasStandbys() && s.budget.saved.ceiling > s.options.Budget
@@ -95,11 +100,13 @@ func (s *Server) startRun() (previousRunID uint64, err error) {
 	}
 	current := previous
 	revision := s.localSetting.revision
-	switch part := s.options.Shard.GetPart(s.configuredBudget); {
-	case part < previous.getBudget():
-		revision = s.startRevision // Another replica's higher setting may have been reverted, so each start renews a lower one.
-	case !s.localSetting.isChange && part > previous.getBudget():
-		revision = 0 // A clock alone does not show that a standby's setting is later than another replica's lower one.
+	if !s.localSetting.isChange {
+		revision = 0 // A clock alone does not show that a standby's setting is later than another replica's.
+	}
+	// Another replica's higher setting may have been reverted, so each start renews a lower one.
+	// That replaces only the stored change, and none that the shard has missed.
+	if s.options.Shard.GetPart(s.configuredBudget) < previous.getBudget() {
+		revision = max(revision, min(s.startRevision, previous.history.getLastRevision()+1))
 	}
 	current.runID = s.runID
 	current.setConfiguredBudget(s.configuredBudget, revision)

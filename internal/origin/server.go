@@ -61,6 +61,8 @@ type Options struct {
 	ReplicaStore ReplicaStore
 	// Config may be nil.
 	Config ReplicatedConfig
+	// IsBudgetRecorded, unless nil, reports whether an external database holds known. It must not block.
+	IsBudgetRecorded func(known wire.BudgetState) bool
 	// CheckDisk, unless nil, returns an error while the disk is stalled. It must not block.
 	CheckDisk func() error
 	// ScanSource supplies the rows that warm the cache nodes.

@@ -12,7 +12,7 @@ func (s *Server) GetStatus(bool) status.Process {
 	process.Origin = &status.Origin{
 		Budget: s.options.Budget, TargetBudget: s.budget.settings.getBudget(), ConfiguredBudget: s.options.Shard.GetPart(s.budget.settings.configuredBudget),
 		CommittedIndex: uint64(s.publisher.committed), SequencedIndex: uint64(s.publisher.sequenced),
-		IsBudgetAwaitingLog: s.isBudgetAwaitingLog() || s.isCeilingOutdated(), BudgetRevision: new(s.getBudgetRevision()), Epoch: uint64(s.publisher.epoch.held),
+		IsBudgetAwaitingLog: s.isBudgetAwaitingLog() || s.isCeilingOutdated() || s.isBudgetAwaitingDatabase(), BudgetRevision: new(s.getBudgetRevision()), Epoch: uint64(s.publisher.epoch.held),
 	}
 	if e := s.election; e != nil {
 		process.Origin.LogEpoch, process.Origin.ActiveAddress = uint64(e.holder.Epoch), e.holder.Address

@@ -207,7 +207,7 @@ type Origin struct {
 	HasPendingEdit bool `json:"has_pending_edit,omitempty"`
 	// BudgetRevision is the highest that the origin has seen. It is nil in a release that accepts no BudgetRequest.Revision.
 	BudgetRevision *uint64 `json:"budget_revision,omitempty"`
-	// IsBudgetAwaitingLog is set until the log can expose a copy of the origin's directory from before the last change.
+	// IsBudgetAwaitingLog is set until the log can expose a copy of the origin's directory from before the last change, and any database holds that change.
 	IsBudgetAwaitingLog bool `json:"is_budget_awaiting_log,omitempty"`
 	// KeyCount estimates the keys that have a value. It is 0 if that is unknown.
 	KeyCount uint64 `json:"key_count,omitempty"`

@@ -62,6 +62,18 @@ A second model checked the argument, and agrees. It needs no PostgreSQL and no t
 Only a counter outside every restored volume could decide it, which is a new service that each cold start would depend on. The known issue is therefore now an assumption of promise 1, and its test an ordinary one.
 The review found one gap in the documented restore: `create-log` saved the budget last, so an interrupted run could leave a complete log and the backup's budget. It now saves the budget before it creates the log.
 
-**Still open.** An independent model reviewer judged this a trade-off against availability, and no proof that a fix is impossible. Two rules remain untried: keeping the budget low until the listed holders answer or an operator confirms it,
+**A later review.** An independent model reviewer judged this a trade-off against availability, and no proof that a fix is impossible. Two rules were untried: keeping the budget low until the listed holders answer or an operator confirms it,
 and confirming a lowering only once PostgreSQL has it. `TestRestoredOriginKeepsTheBudgetOfASilentHolder` is an expected failure.
 The store now [recognizes a copy of its files](../defects/origin/create-log-trusted-silent-nodes.md), which could limit the first rule to restores by file. That was not built: it misses a volume's snapshot, and would stop the misses of a fleet that was only moved.
+
+### The last two rules
+
+**Confirming a lowering only once PostgreSQL has it** [is built](../defects/admission/lowering-confirmed-before-the-database.md). With PostgreSQL, a confirmed lowering now survives any restore that leaves the database alone.
+
+**Waiting for the listed holders** cannot work, with any list. Holders keep the budget in memory, so let the second history restart the paused holder too. Every listed process then answers at once, with the restored budget.
+Giving holders a disk only adds that disk to the snapshot.
+
+That leaves no rule. In the second history without a survivor, no state in the system depends on the lowering: each process has the bytes of the first history and receives its messages, so it sends the same reads.
+The lowering may be to 1, so a fleet that is right in the second history reads at most one key a second after every power loss. The brief requires that a cold fleet refills at its budget, and the first history is that fleet.
+An operator's confirmation after each power loss is no way out: it is the statement of the budget that `create-log --budget` already asks of a restore, moved to every start that is none.
+A silent holder changes nothing, since the first history has one too. It can only end the overrun, which it does when it connects.

@@ -90,7 +90,7 @@ func Start(env *rpc.Loop, options host.Options, settings *config.Postgres) (*Ori
 	if err := c.settings.replaceLocal(settings, func() bool { return false }); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	options.Config = c
+	options.Config, options.IsBudgetRecorded = c, c.isBudgetRecorded
 	options.ListStandbyWarnings = func() []string { return c.getStandbyMonitor().listWarnings() }
 	// A write can wait for a standby indefinitely, and closing env waits for the write.
 	started, err := cdc.Start(env.GetContext(), env, store, cdc.Options{Options: options, Scheduler: task.System{}, Connector: c, DatabaseName: "PostgreSQL", MetricPrefix: metricPrefix})

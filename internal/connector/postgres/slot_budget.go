@@ -32,33 +32,38 @@ func (c *connector) exchangeBudget(ctx context.Context, runInTurn func(func(*hos
 	return nil
 }
 
-// recordBudgets copies each change of the budget to the slot's record. No change waits for that, since the database may be overloaded or down.
+// isBudgetRecorded reports whether the slot's record has known, or a later change.
+func (c *connector) isBudgetRecorded(known wire.BudgetState) bool {
+	recorded := c.slotRecord.Load()
+	return recorded != nil && !known.Supersedes(recorded.budget)
+}
+
+// recordBudgets copies each change of the budget to the slot's record. Only its confirmation waits for that, since the database may be overloaded or down.
 func (o *Origin) recordBudgets(ctx context.Context) {
 	for clock.Sleep(ctx, budgetPollInterval) == nil {
 		var known wire.BudgetState
 		o.RunInTurn(func(server *host.Host) { known = server.GetKnownBudget() })
-		if recorded := o.connector.slotRecord.Load(); recorded != nil && known.Supersedes(recorded.budget) {
-			if err := o.recordBudget(ctx, recorded); err != nil && ctx.Err() == nil {
-				o.connector.logger.Warn("cannot record the budget in PostgreSQL; it is in force, and the attempt is repeated", "error", err)
+		if s := o.connector.session.Load(); s != nil && !s.isBudgetRecorded(known) {
+			if err := s.recordBudget(); err != nil && s.ctx.Err() == nil {
+				s.logger.Warn("cannot record the budget in PostgreSQL; it is in force, and the attempt is repeated", "error", err)
 				_ = clock.Sleep(ctx, budgetRetryDelay)
 			}
 		}
 	}
 }
 
-func (o *Origin) recordBudget(ctx context.Context, recorded *slotRecord) error {
-	conn, err := connectToPrimary(ctx, o.connector.config, monitorApplicationName, markerSettings)
-	if err != nil {
-		return err
-	}
-	defer closeConnection(conn)
-	stored, err := loadSlotRecord(ctx, conn, o.connector.config.GetSlot())
+// recordBudget needs no login, which an overloaded server may reject.
+func (s *session) recordBudget() error {
+	s.cancelProbe.mutex.Lock()
+	defer s.cancelProbe.mutex.Unlock()
+	conn, fleetID := s.cancelProbe.conn, s.slotRecord.Load().fleetID
+	stored, err := loadSlotRecord(s.ctx, conn, s.config.GetSlot())
 	if err == nil {
-		err = stored.checkOwner(recorded.fleetID, true)
+		err = stored.checkOwner(fleetID, true)
 	}
 	if err != nil {
 		return err
 	}
-	stored.fleetID = recorded.fleetID // The record may have been removed.
-	return o.connector.exchangeBudget(ctx, o.RunInTurn, conn, &stored)
+	stored.fleetID = fleetID // The record may have been removed.
+	return s.exchangeBudget(s.ctx, s.core.RunInTurn, conn, &stored)
 }

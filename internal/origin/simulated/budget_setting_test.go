@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/lodestar/internal/format/wire"
 )
 
@@ -65,6 +67,28 @@ func TestRestartEndsARaiseThatAStandbyHasReverted(t *testing.T) {
 	first.restartWithBudget(original)
 	first.waitUntilActive(15 * time.Second)
 	first.awaitPermits().expectPermitCount(original)
+}
+
+// The replicated setting is the standby's, so the first replica's restart renews its own lower one.
+func TestRenewedSettingYieldsToALoweringThatTheShardMissed(t *testing.T) {
+	for name, isWiped := range map[string]bool{"restart": false, "empty directory": true} {
+		t.Run(name, func(t *testing.T) {
+			replicas := startReplicas(t, 64)
+			first, standby := replicas[0], replicas[1]
+			raised := 2 * first.options.Budget
+			standby.restartWithBudget(raised)
+			first.stopOrigin()
+			standby.waitUntilActive(2 * time.Second)
+			standby.awaitPermits().expectPermitCount(raised)
+			first.startPeer(wire.BudgetState{Revision: standby.origin.GetKnownBudget().Revision + 500, FleetBudget: 100, ConfiguredBudget: raised})
+			if first.world.Run(time.Second); isWiped {
+				first.fs = vfs.NewCrashableMem()
+			}
+			first.startOrigin()
+			first.waitUntilActive(30 * time.Second)
+			first.awaitPermits().expectPermitCount(100)
+		})
+	}
 }
 
 // The peer starts with a lower setting, an override follows, and the peer's setting is reverted.
