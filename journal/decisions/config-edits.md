@@ -25,4 +25,4 @@ The clock, `local-config-v1` and the comparison of revisions are deleted.
 **Cost.** An edit applies at the end of a rolling restart, not at its first takeover, and not at all while a replica is down, or while the log's leader is of an earlier release. `status` names the replicas and the remedy.
 After a restart of all replicas at once, the former mappings serve until the last has reported. A report has one more byte, or ten during an edit.
 
-**Tests.** `settings_order_test.go` and `reloadable_settings_test.go`, with four mutants. Those that expected a takeover to apply an edit now expect the former settings there, and the edit after the last restart.
+**Tests.** `settings_order_test.go`, `reloadable_settings_test.go` and `TestEditAppliesOnlyOnceEveryReplicaReportsIt`, with four mutants. Those that expected a takeover to apply an edit now expect the former settings there, and the edit after the last restart.

@@ -61,7 +61,9 @@ func TestRollingRestartAppliesAnEditUnlessAReloadFollowedIt(t *testing.T) {
 			first.stop()
 			f.waitUntilActive(second)
 			f.expectColumn(priceTable.ValueColumn, second)
-			f.waitUntilEligible(f.startReplica(0))
+			if f.waitUntilEligible(f.startReplica(0)); name == "rolling restart" {
+				f.waitUntilEditApplies()
+			}
 			f.execute("UPDATE products SET name = 'first' WHERE id = 1")
 			f.expectValue("price:{1}", expected)
 		})
@@ -78,6 +80,7 @@ func (f *testFleet) restartWithEditActiveFirst(active, standby *testReplica) str
 	standby.stop()
 	f.waitUntilActive(active)
 	f.waitUntilEligible(f.startReplica(1))
+	f.waitUntilEditApplies()
 	return f.getValueColumn()
 }
 

@@ -11,18 +11,25 @@ func (f *testFleet) getValueColumn() string {
 	return f.connector.mappings.Load().families[0].ValueColumn
 }
 
-// expectColumn checks the active replica's mapping, and the replicas whose status reports another one.
+// expectColumn checks the active replica's mapping, once the status of each of pendingReplicas reports another one.
 func (f *testFleet) expectColumn(expected string, pendingReplicas ...*testReplica) {
 	f.Helper()
+	for _, r := range pendingReplicas {
+		f.waitUntil("the replica has a pending edit", func() (hasPendingEdit bool) {
+			r.env.Do(func() { hasPendingEdit = r.GetStatus(false).Origin.HasPendingEdit })
+			return hasPendingEdit
+		})
+	}
 	if column := f.getValueColumn(); column != expected {
 		f.Fatalf("the value column is %s, expected %s", column, expected)
 	}
-	for index, r := range pendingReplicas {
-		var hasPendingEdit bool
-		if r.env.Do(func() { hasPendingEdit = r.GetStatus(false).Origin.HasPendingEdit }); !hasPendingEdit {
-			f.Errorf("has_pending_edit of pendingReplicas[%d] is false, expected true", index)
-		}
-	}
+}
+
+// waitUntilEditApplies returns once the active replica serves the mappings of its own file.
+func (f *testFleet) waitUntilEditApplies() {
+	f.Helper()
+	f.waitUntil("the edit is in force", func() bool { return f.connector.GetPendingEdit() == 0 })
+	f.requireNoError(f.awaitProgress())
 }
 
 func TestRollingRestartAppliesTheLaterOfTwoEdits(t *testing.T) {
@@ -51,6 +58,7 @@ func TestRestartWithAnEditBeforeThePreviousChangeHasArrived(t *testing.T) {
 	f.waitUntilActive(second)
 	f.expectColumn("name", second)
 	f.waitUntilEligible(f.startReplica(0))
+	f.waitUntilEditApplies()
 	f.expectColumn("id")
 	f.expectValue("price:{1}", "1")
 }
@@ -63,6 +71,7 @@ func TestRevertOnAStandbyReachesTheActiveReplica(t *testing.T) {
 	first.stop()
 	f.waitUntilActive(second)
 	f.waitUntilEligible(f.startReplica(0)) // It reads the original file.
+	f.waitUntilEditApplies()
 	f.expectColumn(priceTable.ValueColumn)
 }
 
@@ -98,6 +107,7 @@ func TestEditNeedsEveryReplica(t *testing.T) {
 	third = f.waitUntilEligible(f.startReplica(2))
 	f.expectColumn("name", second, third)
 	f.waitUntilEligible(f.startReplica(0))
+	f.waitUntilEditApplies()
 	f.expectColumn(priceTable.ValueColumn)
 }
 

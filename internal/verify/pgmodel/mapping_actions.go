@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/lodestar/internal/security/pki"
+	"example.com/lodestar/internal/status"
 )
 
 var mappingActions = []action{
@@ -25,7 +26,21 @@ func (r *stepRun) applyMappings() error {
 		return err
 	}
 	origins := r.fleet.listProcesses(pki.RoleOrigin)
-	return errors.Join(killProcesses(r.ctx, origins...), r.fleet.startProcesses(origins...))
+	if err = errors.Join(killProcesses(r.ctx, origins...), r.fleet.startProcesses(origins...)); err == nil && len(r.shard.origins) > 1 {
+		// An enclosing step may keep every replica from becoming active. None then serves the former mappings.
+		r.recordOutcome("apply an edit", retryUntilTimeout(r.ctx, recoveryTimeout/3, r.applyPendingEdit))
+	}
+	return err
+}
+
+// applyPendingEdit returns nil if each active replica has its file's mappings in force. Otherwise it
+// repeats the reload, because a restart applies no edit while a replica is cut off.
+func (r *stepRun) applyPendingEdit() error {
+	origins := r.fetchStatus().GetOrigins()
+	if origins.IsComplete() && !slices.ContainsFunc(origins, func(origin *status.Origin) bool { return origin.IsStandby || origin.HasPendingEdit }) {
+		return nil
+	}
+	return errors.Join(errors.New("an origin lacks its file's mappings"), r.fleet.runCommand(r.ctx, "reload", "--timeout", "3s"))
 }
 
 // changeMapping gives a family another value column, and one another filter.

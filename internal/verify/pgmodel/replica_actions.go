@@ -40,16 +40,23 @@ func drawReplicaPlan(seed uint64) (p plan) {
 	return p
 }
 
-// findActiveOrigin returns the replica of s that the status shows as active, or else the first.
-func (s *schedule) findActiveOrigin(target *shard) *localcluster.Process {
+// fetchStatus returns an empty status if the command fails.
+func (s *schedule) fetchStatus() *status.Fleet {
 	command := exec.CommandContext(s.ctx, s.fleet.executable, "status", "--json")
 	command.Dir = s.fleet.directory
 	var fleet status.Fleet
-	if output, err := command.Output(); err == nil && json.Unmarshal(output, &fleet) == nil {
-		for _, replica := range target.origins {
-			if slices.ContainsFunc(fleet.Shards, func(listed status.Shard) bool { return listed.ActiveOrigin == replica.Name }) {
-				return replica
-			}
+	if output, err := command.Output(); err != nil || json.Unmarshal(output, &fleet) != nil {
+		return new(status.Fleet)
+	}
+	return &fleet
+}
+
+// findActiveOrigin returns the replica of s that the status shows as active, or else the first.
+func (s *schedule) findActiveOrigin(target *shard) *localcluster.Process {
+	fleet := s.fetchStatus()
+	for _, replica := range target.origins {
+		if slices.ContainsFunc(fleet.Shards, func(listed status.Shard) bool { return listed.ActiveOrigin == replica.Name }) {
+			return replica
 		}
 	}
 	return target.origin
