@@ -142,12 +142,12 @@ func TestCreateLogPutsItsConfigFileInForce(t *testing.T) {
 	}))
 }
 
-// takeOver calls stopActive, and expects the session of successor to have a standby monitor unless isFenced is set.
-func (f *testFleet) takeOver(stopActive func(), successor *testReplica, isFenced bool) {
+// takeOver calls stopActive, and expects the session of successor to have a standby monitor.
+func (f *testFleet) takeOver(stopActive func(), successor *testReplica) {
 	f.Helper()
 	stopActive()
 	f.waitUntilActive(successor)
-	f.expectFenced(isFenced)
+	f.expectFenced(false)
 }
 
 func (f *testFleet) expectFenced(expected bool) {
@@ -169,7 +169,7 @@ func TestTakeoverKeepsTheFailoverSettingInForce(t *testing.T) {
 	f.start(priceTable).expectFenced(false)
 	f.config.Failover = config.FailoverFenced
 	second := f.waitUntilEligible(f.startReplica(1))
-	f.takeOver(f.stopOrigin, second, false)
+	f.takeOver(f.stopOrigin, second)
 
 	f.requireNoError(second.Reload(t.Context(), f.config))
 	f.expectFenced(true)
@@ -180,7 +180,7 @@ func TestRollingRestartChangesTheFailoverSetting(t *testing.T) {
 	first, second := f.startReplicas()
 	f.config.Failover = config.FailoverFenced
 	second = f.restartReplica(second, 1)
-	f.takeOver(first.stop, second, false)
+	f.takeOver(first.stop, second)
 	first = f.waitUntilEligible(f.startReplica(0))
 	f.waitUntil("the session is fenced", func() bool {
 		s, _ := f.backend.AwaitSession().(*session)
@@ -190,7 +190,7 @@ func TestRollingRestartChangesTheFailoverSetting(t *testing.T) {
 
 	f.config.Failover = config.FailoverStandbyAck
 	first = f.restartReplica(first, 0)
-	f.takeOver(second.stop, first, false)
+	f.takeOver(second.stop, first)
 	second = f.waitUntilEligible(f.startReplica(1))
 
 	// The second replica has the former file when it takes over again.
@@ -198,7 +198,7 @@ func TestRollingRestartChangesTheFailoverSetting(t *testing.T) {
 	f.config.Failover = config.FailoverFenced
 	second = f.waitUntilEligible(f.startReplica(1))
 	f.waitUntilSettingsAreReplicated(first, second)
-	f.takeOver(first.stop, second, false)
+	f.takeOver(first.stop, second)
 }
 
 func TestReplicaThatAsksForStandbysWaitsForThem(t *testing.T) {
@@ -206,7 +206,7 @@ func TestReplicaThatAsksForStandbysWaitsForThem(t *testing.T) {
 	f.replicaCount, f.config.Failover = 2, config.FailoverFenced
 	f.start(priceTable).expectFenced(true)
 	f.config.Failover = config.FailoverStandbyAck
-	f.takeOver(f.stopOrigin, f.waitUntilEligible(f.startReplica(1)), false)
+	f.takeOver(f.stopOrigin, f.waitUntilEligible(f.startReplica(1)))
 }
 
 func TestSessionPreparedUnderFencedWaitsForStandbys(t *testing.T) {
@@ -218,5 +218,5 @@ func TestSessionPreparedUnderFencedWaitsForStandbys(t *testing.T) {
 	f.config.Failover = config.FailoverStandbyAck
 	f.requireNoError(f.connector.settings.replaceLocal(f.config, func() bool { return true }))
 	f.requireNoError(f.backend.AwaitMetadata(t.Context()))
-	f.takeOver(f.stopOrigin, third, false)
+	f.takeOver(f.stopOrigin, third)
 }
