@@ -9,6 +9,7 @@ import (
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/origin/host"
+	"example.com/lodestar/internal/origin/rowstore"
 )
 
 const (
@@ -43,8 +44,9 @@ func (o *Origin) recordBudgets(ctx context.Context) {
 	for clock.Sleep(ctx, budgetPollInterval) == nil {
 		var known wire.BudgetState
 		o.RunInTurn(func(server *host.Host) { known = server.GetKnownBudget() })
-		if s := o.connector.session.Load(); s != nil && !s.isBudgetRecorded(known) {
-			if err := s.recordBudget(); err != nil && s.ctx.Err() == nil {
+		// A takeover's session precedes its claim of the slot.
+		if s, recorded := o.connector.session.Load(), o.connector.slotRecord.Load(); s != nil && recorded != nil && known.Supersedes(recorded.budget) {
+			if err := s.recordBudget(recorded.fleetID); err != nil && s.ctx.Err() == nil {
 				s.logger.Warn("cannot record the budget in PostgreSQL; it is in force, and the attempt is repeated", "error", err)
 				_ = clock.Sleep(ctx, budgetRetryDelay)
 			}
@@ -53,10 +55,10 @@ func (o *Origin) recordBudgets(ctx context.Context) {
 }
 
 // recordBudget needs no login, which an overloaded server may reject.
-func (s *session) recordBudget() error {
+func (s *session) recordBudget(fleetID rowstore.FleetID) error {
 	s.cancelProbe.mutex.Lock()
 	defer s.cancelProbe.mutex.Unlock()
-	conn, fleetID := s.cancelProbe.conn, s.slotRecord.Load().fleetID
+	conn := s.cancelProbe.conn
 	stored, err := loadSlotRecord(s.ctx, conn, s.config.GetSlot())
 	if err == nil {
 		err = stored.checkOwner(fleetID, true)
