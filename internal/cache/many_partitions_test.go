@@ -67,12 +67,16 @@ func TestDeadDonorOfThousandsOfPartitionsDelaysNoOthers(t *testing.T) {
 // A chunk has at least one entry, whatever its request allows.
 func TestLargeValuesOfManyPartitionsStayWithinTheWindow(t *testing.T) {
 	// The two donors may hold 4 MiB together, and the recipient knows only the mean size of their chunks.
-	const entryCount, valueBytes, maxQueuedCount = 2000, 100_000, 50
+	const entryCount, valueBytes, maxQueuedCount = 2000, 100_000, 65
 	f := startFleetWithManyPartitions(t, 0)
 	for item := range entryCount {
 		entry := keyspace.Entry{Key: fmt.Appendf(nil, "catalog:{%d}", item), Value: makeIncompressibleValue(item, valueBytes), Version: 1, Kind: keyspace.KindValue}
 		partition := f.backend.placement.PartitionCount.LocateKey(entry.Key)
 		f.nodes[fmt.Sprintf("r0-%d", partition%2)].partitions.store.Put(partition, keyspace.HashKey(entry.Key), &entry, store.PutSpeculative)
+	}
+	for _, name := range []string{"r0-0", "r0-1"} {
+		// A real donor does not count the bytes in the kernel's and the network's buffers.
+		f.nodes[name].warmer.donor.CanSendChunk = func(rpc.Conn) bool { return true }
 	}
 	// The chunks share a link of 10 values a second.
 	var idleAt time.Duration

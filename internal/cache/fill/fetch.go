@@ -195,7 +195,8 @@ func (m *Manager) holdsReplacedVersion(f *Fill, reply *wire.FetchReply) bool {
 		return false
 	}
 	local, isResident := m.options.Entries.ObserveLocal(f.partition.Partition, f.hash, f.key)
-	return !isResident && reply.Version < local.Version || reply.Version < m.options.Entries.GetInvalidatedVersion(f.partition.Partition, f.hash)
+	local.Version = max(local.Version, m.options.Entries.GetInvalidatedVersion(f.partition.Partition, f.hash))
+	return !isResident && reply.Version < local.Version
 }
 
 // admitReply stores the entry of reply in o and returns o, if it has one and the

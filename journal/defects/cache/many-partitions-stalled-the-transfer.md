@@ -8,7 +8,7 @@
 **Fix.** A donor's requests are bounded by their bytes. First chunks shrink with the number of transfers, from 32 KiB to 2 KiB. At most 256 transfers are active, and one returns to the end of a queue
 when it ends a pass or no donor can continue it. So the hot passes still come first, a dead donor delays only its own partitions, and the work per chunk is bounded. The workers' counts are kept.
 
-**Result.** The first script warms in 6 s, with 0.6 s of CPU time.
+**Result.** On a machine with 20 runnable threads per core, 4,096 partitions warm in 6 to 10 s with under 1 s of CPU time, and 16,384 in 20 s with 1.8 s.
 
 **Tests:** `TestNodeWithThousandsOfPartitionsWarms` and `TestDeadDonorOfThousandsOfPartitionsDelaysNoOthers`. Both failed before.
 
