@@ -76,6 +76,7 @@ type testFleet struct {
 	// backends has one for each start of an origin.
 	backends           []*cdc.Backend
 	hasDefaultTimeouts atomic.Bool
+	mayBeAwaited       atomic.Pointer[awaitedStandbyFilter]
 
 	origin    *Origin
 	backend   *cdc.Backend

@@ -1,6 +1,8 @@
 package postgres
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"example.com/lodestar/internal/connector/postgres/postgrestest"
@@ -35,16 +37,40 @@ func TestUnlistedStandbyIsFoundWhenASameNameHostStopsCascading(t *testing.T) {
 	f.expectLastingRefusal()
 }
 
-// In both fleets the origin sees one sender, and a host of its name that streams from an unknown address. The host is withdrawn
-// and falls silent, and then the sender ends. A refusal would thus follow each maintenance of a standby behind a proxy.
-func TestWithdrawnSilentHostBehindASameNameStandbyEqualsOneThatStreamsFromThePrimary(t *testing.T) {
+func TestCascadingHostIsNotTakenForAnUnlistedStandbyOfADefaultName(t *testing.T) {
+	const expected = "not a known address of the primary"
+	f := startFleet(t, productsSchema, priceTable)
+	host, unlisted := f.startHostBehindSameNameStandby()
+	if _, err := ClassifyStandbys(t.Context(), f.config); !strings.Contains(fmt.Sprint(err), expected) {
+		t.Errorf("ClassifyStandbys = %v, expected %s", err, expected)
+	}
+	f.waitForStandbyWarning(expected)
+	f.waitUntilUnlisted(defaultStandbyName, 1)
+	f.executeAt(host, "ALTER SYSTEM SET recovery_target_timeline = current") // So it shows no later timeline.
+	f.requireNoError(host.Stop("fast"))
+	f.promoteStandby(unlisted)
+	f.requireNoError(host.Resume())
+	f.attachStandby(host, f.server, defaultStandbyName)
+	f.waitUntilListed(1)
+	f.expectLastingRefusal()
+}
+
+// The host is withdrawn and falls silent, and then the primary's only sender ends.
+func TestWithdrawnSilentHostCoversOnlyItsOwnConnectionToThePrimary(t *testing.T) {
 	t.Parallel()
-	for name, isCascading := range map[string]bool{"same-name standby is promoted": true, "host is stopped": false} {
+	for name, test := range map[string]struct {
+		standbyName string
+		isCascading bool
+	}{
+		"upstream of the default name is promoted":    {defaultStandbyName, true},
+		"upstream of the configured name is promoted": {"replica", true},
+		"host is stopped": {defaultStandbyName, false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFleet(t, productsSchema, priceTable)
-			host := f.startStandby()
+			host := f.startStandby("cluster_name = " + test.standbyName)
 			upstream := host
-			if isCascading {
+			if test.isCascading {
 				host = (&testFleet{T: t, server: upstream}).startStandby()
 			}
 			proxy := f.listBehindProxy(host)
@@ -52,12 +78,14 @@ func TestWithdrawnSilentHostBehindASameNameStandbyEqualsOneThatStreamsFromThePri
 			target := f.connector.standbyPolicy.Load().listAddresses()[1]
 			f.waitUntilPromotable(target)
 			f.withdrawStandby(target)
-			proxy.disconnectTarget()
-			if isCascading {
+			if proxy.disconnectTarget(); test.isCascading {
+				f.waitUntilUnlisted(test.standbyName, 1)
 				f.promoteStandby(upstream)
-			} else {
-				f.requireNoError(host.Stop("fast"))
+				f.expectLastingRefusal()
+				return
 			}
+			f.expectProgressFor(missingStandbyDelay)
+			f.requireNoError(host.Stop("fast"))
 			f.waitUntilListed(0)
 			f.expectProgressFor(missingStandbyDelay)
 		})

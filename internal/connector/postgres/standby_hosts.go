@@ -24,6 +24,7 @@ const prepareReportStatement = `
 PREPARE report AS SELECT to_json(report) FROM (
 	SELECT server.*, pg_has_role('pg_read_all_stats', 'USAGE') AS canSeeReceiver,
 		receiver.pid AS receiverID, received_tli AS receivedTimeline, flushed_lsn - '0/0' AS flushedLSN, ` + sendersSubquery + ` AS senders,
+		sender_host AS senderHost, sender_port AS senderPort,
 		(SELECT (extract(epoch FROM clock_timestamp() - backend_start) * 1000000)::int8 FROM pg_stat_get_activity(receiver.pid) WHERE pid = receiver.pid) AS receiverAgeMicro,
 		coalesce(CASE WHEN slot_name = current_setting('primary_slot_name') THEN nullif(slot_name, '') END,
 			substring(conninfo FROM ' application_name=(\S*)'), substring(conninfo FROM ' fallback_application_name=(\S*)')) AS senderName
@@ -74,6 +75,12 @@ type hostReport struct {
 	FlushedLSN                   pglogrepl.LSN
 	// SenderName is the walSender.Name that the receiver asked for, up to the first space.
 	SenderName string
+	// SenderHost and SenderPort are where the receiver has connected, and upstreamAddresses adds what the origin resolves that to.
+	SenderHost        string
+	SenderPort        uint16
+	upstreamAddresses []string
+	// addresses are those that are known to lead to the server itself.
+	addresses []string
 	// Senders are those of the standbys that cascade from it.
 	Senders walSenders
 	// askedLSN is a position that the primary had before the query was sent.
@@ -85,6 +92,8 @@ type hostReport struct {
 	// hasFailedDial is guarded by the monitor's mutex.
 	hasFailedDial bool
 }
+
+func (r *hostReport) getUpstream() endpoint { return endpoint{host: r.SenderHost, port: r.SenderPort} }
 
 func (r *hostReport) isStandbyOf(primary serverIdentity) bool {
 	return r.err == nil && r.IsStandby && r.SystemID == primary.SystemID
@@ -112,6 +121,9 @@ type hostReader struct {
 	host   endpoint
 	// conn is nil until the first report, and after a failure.
 	conn *pgconn.PgConn
+	// addresses are those of the server behind conn.
+	addresses []string
+	resolver  upstreamResolver
 	// slotCopies, unless nil, is updated with the first report after slotCopyDueAt.
 	slotCopies    *slotCopies
 	slotCopyDueAt time.Time
@@ -123,6 +135,7 @@ func (r *hostReader) readReport(ctx context.Context) *hostReport {
 		r.disconnect()
 		return &hostReport{probeResult: probeResult{endpoint: r.host, err: fmt.Errorf("the origin cannot query it: %w", err)}}
 	}
+	report.addresses, report.upstreamAddresses = r.addresses, r.resolver.resolveUpstream(ctx, report.getUpstream())
 	return report
 }
 
@@ -131,20 +144,28 @@ func (r *hostReader) queryReport(ctx context.Context, report *hostReport) (err e
 	if readsSlotCopy {
 		statement = formatSlotCopyQuery(r.config.GetSlot()) + "; " + statement
 	}
-	if r.conn == nil {
+	isLogin := r.conn == nil
+	if isLogin {
 		r.conn, err = connect(ctx, r.config, r.config.URL, hostApplicationName, hostSettings, r.host.restrictOptions, func(options *pgconn.Config) {
 			options.ValidateConnect, options.AfterConnect = nil, nil // A standby runs no login trigger.
 		})
 		if err != nil {
 			return err
 		}
-		statement = prepareReportStatement + "; " + statement
+		statement = "SELECT to_json(server) FROM (" + serverAddressesQuery + ") server; " + prepareReportStatement + "; " + statement
 	}
 	ctx, cancel := context.WithTimeout(ctx, hostQueryTimeout)
 	defer cancel()
 	results, err := r.conn.Exec(ctx, statement).ReadAll()
 	if err != nil {
 		return err
+	}
+	if isLogin {
+		var server serverAddresses
+		if err := json.Unmarshal(results[0].Rows[0][0], &server); err != nil {
+			return err
+		}
+		r.addresses = server.listAddresses(r.conn)
 	}
 	if readsSlotCopy {
 		r.slotCopies.recordResult(r.host.formatHost(), string(results[len(results)-2].Rows[0][0]))

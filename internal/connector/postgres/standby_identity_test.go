@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/lodestar/internal/origin/cdc"
+	"example.com/lodestar/internal/verify/knownissue"
 )
 
 // expectLastingRefusal first gives the origin's listings and queries the time to change its set of standbys.
@@ -148,7 +149,7 @@ func TestCascadingHostAnswersForItself(t *testing.T) {
 // The primary has as many senders as url has standbys.
 func TestCascadingHostHidesNoUnlistedStandby(t *testing.T) {
 	f := startFleet(t, productsSchema, priceTable)
-	upstream, _ := f.startStandby(), f.startStandby()
+	upstream, unlisted := f.startStandby(), f.startStandby()
 	cascading := (&testFleet{T: t, server: upstream}).startStandby()
 	f.stopOrigin()
 	f.config.URL = formatMultiHostURL(getSocketDirectory(f.server), getSocketDirectory(upstream), getSocketDirectory(cascading))
@@ -158,6 +159,9 @@ func TestCascadingHostHidesNoUnlistedStandby(t *testing.T) {
 	f.startOrigin()
 	f.expectValue("price:{1}", "1.00")
 	f.waitForStandbyWarning("standbys is 3, expected at most the 2 of url")
+	f.waitUntilUnlisted(defaultStandbyName, 2)
+	f.promoteStandby(unlisted)
+	f.expectLastingRefusal()
 }
 
 func TestReturnedHostHidesNoUnlistedStandbyOfItsName(t *testing.T) {
@@ -215,8 +219,8 @@ func TestWithdrawnStandbyThatUsedItsSlotWhileTheOriginWasDownIsAwaited(t *testin
 	f.expectNoProgress()
 }
 
-// Only a host of url is known without a trace on the primary. The other case is an assumption of the guarantees.
-func TestSlotlessStandbyThatWasPromotedWhileTheOriginWasDownIsKnownOnlyFromURL(t *testing.T) {
+// A standby outside url leaves no trace on the primary, so that case is an expected failure.
+func TestSlotlessStandbyThatWasPromotedWhileTheOriginWasDownStopsProgress(t *testing.T) {
 	t.Parallel()
 	for name, isListed := range map[string]bool{"host of url": true, "unlisted": false} {
 		t.Run(name, func(t *testing.T) {
@@ -238,8 +242,14 @@ func TestSlotlessStandbyThatWasPromotedWhileTheOriginWasDownIsKnownOnlyFromURL(t
 				err = f.attemptProgress()
 				return err == nil || f.connector.getStandbyMonitor().describeMissing() != nil
 			})
-			if (err != nil) != isListed {
-				t.Fatalf("AwaitProgress = %v, expected an error: %v", err, isListed)
+			var symptom error
+			if err == nil {
+				symptom = errors.New("AwaitProgress = nil, expected an error after the promotion")
+			}
+			if isListed {
+				f.requireNoError(symptom)
+			} else {
+				knownissue.ExpectFailure(t, symptom)
 			}
 		})
 	}

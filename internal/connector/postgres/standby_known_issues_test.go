@@ -30,21 +30,9 @@ func checkUnlistedRecord(set *standbySet) error {
 	return nil
 }
 
-// The host is stopped, or cascades from the standby that has the sender.
-func TestHostHidesNoUnlistedStandbyOfItsName(t *testing.T) {
-	for name, report := range map[string]*hostReport{"stopped": {probeResult: probeResult{err: errNoReply}, askedLSN: 200}, "cascading": buildStreamingReport()} {
-		t.Run(name, func(t *testing.T) {
-			set := standbySet{hosts: []listedHost{{address: "db-2:5432", role: roleWithdrawn, senderKey: getSenderKey("a")}}}
-			set.recordSenders(buildOneSenderView(report))
-			knownissue.ExpectFailure(t, checkUnlistedRecord(&set))
-		})
-	}
-}
-
-func TestDeadFormerPrimaryHidesNoSlotThatWasUsedWhileTheOriginWasDown(t *testing.T) {
-	set := standbySet{timeline: timelineFloor{7, 1}, hosts: []listedHost{{address: "db-2:5432", role: rolePrimary}}}
-	view := buildOneSenderView(&hostReport{probeResult: probeResult{err: errNoReply}})
-	view.listing = &senderListing{FlushedLSN: 200, Slots: []physicalSlot{{"third", true, 150}}}
-	set.recordUnobservedSlots(view)
+// Two standbys were given one name. The host's upstream address may be a proxy of the primary, or the standby that has the sender.
+func TestStreamingHostOfAnUnknownUpstreamHidesNoStandbyOfItsConfiguredName(t *testing.T) {
+	set := standbySet{hosts: []listedHost{{address: "db-2:5432", role: roleWithdrawn, senderKey: getSenderKey("a")}}}
+	set.recordSenders(buildOneSenderView(buildStreamingReport()))
 	knownissue.ExpectFailure(t, checkUnlistedRecord(&set))
 }

@@ -54,6 +54,7 @@ type standbyMonitor struct {
 	// connections describes the senders and receivers since stableLSN.
 	connections string
 	stableLSN   pglogrepl.LSN
+	confirmed   confirmedConnections
 
 	mutex sync.Mutex // guards the fields below, and is taken after that of lineage
 	// listing is the last one that the set has seen, or nil.
@@ -271,7 +272,7 @@ func (m *standbyMonitor) readListing(ctx context.Context, reader *senderReader) 
 	}
 	view := &standbyView{
 		primary: m.primary.serverIdentity, primaryAddress: m.primary.endpoint.formatHost(), policy: m.getPolicy(),
-		listing: listing, reports: reports, recent: m.recent, stableLSN: m.stableLSN,
+		listing: listing, reports: reports, recent: m.recent, stableLSN: m.stableLSN, confirmed: m.confirmed,
 	}
 	var isFollowed bool
 	err = m.lineage.applyChange(func(l *lineage) {
@@ -284,6 +285,7 @@ func (m *standbyMonitor) readListing(ctx context.Context, reader *senderReader) 
 		}
 		m.recordedAt = clock.Now()
 		l.standbys.recordView(view)
+		m.confirmed = view.confirmed
 	})
 	if err != nil || !isFollowed {
 		return 0, err

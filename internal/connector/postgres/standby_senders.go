@@ -83,6 +83,9 @@ type senderListing struct {
 	Senders    walSenders
 	Slots      []physicalSlot
 	listedAt   time.Time
+	// primaryAddresses and clusterName are those that the server had when the connection was opened.
+	primaryAddresses []string
+	clusterName      string
 }
 
 type physicalSlot struct {
@@ -93,7 +96,11 @@ type physicalSlot struct {
 }
 
 // senderReader lists the WAL senders on one connection to the primary.
-type senderReader struct{ conn *pgconn.PgConn }
+type senderReader struct {
+	conn        *pgconn.PgConn
+	addresses   []string
+	clusterName string
+}
 
 func newSenderReader(ctx context.Context, conn *pgconn.PgConn) (*senderReader, error) {
 	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
@@ -101,14 +108,18 @@ func newSenderReader(ctx context.Context, conn *pgconn.PgConn) (*senderReader, e
 	if _, err := conn.Prepare(ctx, sendersStatement, listingQuery, nil); err != nil {
 		return nil, fmt.Errorf("prepare the query of the standbys: %w", err)
 	}
-	return &senderReader{conn: conn}, nil
+	var server serverAddresses
+	if err := queryObject(ctx, conn, &server, serverAddressesQuery); err != nil {
+		return nil, fmt.Errorf("query the primary's addresses: %w", err)
+	}
+	return &senderReader{conn: conn, addresses: server.listAddresses(conn), clusterName: server.ClusterName}, nil
 }
 
 // readListing can show a sender that starts or exits without its slot, because the server reads slots and senders at different times.
 func (r *senderReader) readListing(ctx context.Context) (*senderListing, error) {
 	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
 	defer cancel()
-	listing := &senderListing{listedAt: time.Now()}
+	listing := &senderListing{listedAt: time.Now(), primaryAddresses: r.addresses, clusterName: r.clusterName}
 	result := r.conn.ExecPrepared(ctx, sendersStatement, nil, nil, nil).Read()
 	if result.Err != nil {
 		return nil, fmt.Errorf("list the standbys: %w", result.Err)

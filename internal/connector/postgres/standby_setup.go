@@ -50,13 +50,14 @@ func ClassifyStandbys(ctx context.Context, settings *config.Postgres) (notes []s
 	}
 	var senders walSenders
 	var streamingHosts []string
+	view := &standbyView{primary: primary.serverIdentity, reports: map[string]*hostReport{}}
 	detachedCount, seenRuns := 0, map[int64]bool{primary.StartUnixMicro: true}
 	for _, host := range policy.hosts {
 		if len(policy.hosts) == 1 {
 			break // It is the primary.
 		}
 		report := readSettledReport(ctx, settings, host)
-		if report.err == nil && seenRuns[report.StartUnixMicro] {
+		if view.reports[host.formatHost()] = report; report.err == nil && seenRuns[report.StartUnixMicro] {
 			continue
 		}
 		seenRuns[report.StartUnixMicro] = true
@@ -72,10 +73,20 @@ func ClassifyStandbys(ctx context.Context, settings *config.Postgres) (notes []s
 	if err != nil {
 		return nil, err
 	}
+	view.listing = listing
+	var failures []error
+	for _, address := range streamingHosts {
+		report := view.reports[address]
+		if err := view.checkUpstream(report); err != nil {
+			failures = append(failures, err)
+		} else if view.classifyUpstream(report) == upstreamUnknown {
+			notes = append(notes, fmt.Sprintf("Host %s of url streams from %v, which is not a known address of a host of url. If that is a standby, add it to url.", address, report.getUpstream()))
+		}
+	}
 	for _, name := range policy.unpromotable {
 		notes = append(notes, fmt.Sprintf("Standby %q must never be promoted, and delays nothing.", name))
 	}
-	return notes, errors.Join(checkSenderCount(slices.Concat(listing.Senders, senders), streamingHosts, policy), checkIdleSlotCount(listing.Slots, detachedCount, policy))
+	return notes, errors.Join(errors.Join(failures...), checkSenderCount(slices.Concat(listing.Senders, senders), streamingHosts, policy), checkIdleSlotCount(listing.Slots, detachedCount, policy))
 }
 
 const classificationHint = "add the host of each standby that may be promoted to url, and the name of any other to unpromotable_standbys"

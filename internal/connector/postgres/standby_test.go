@@ -1,8 +1,10 @@
 package postgres
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +15,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/jackc/pglogrepl"
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/format/wire"
@@ -64,8 +68,22 @@ func (f *testFleet) waitUntilPromotable(target string) {
 	f.waitUntil(target+" is promotable", func() bool {
 		standbys, _ := f.origin.ListStandbys() // The origin may not have reached its log.
 		monitor := f.connector.getStandbyMonitor()
-		return slices.Contains(standbys, status.Standby{Name: target, State: status.StandbyPromotable}) && monitor != nil && monitor.isSettled()
+		return slices.Contains(standbys, status.Standby{Name: target, State: status.StandbyPromotable}) && monitor != nil && monitor.isSettled() && f.hasConfirmedConnections(monitor)
 	})
+}
+
+// hasConfirmedConnections reports whether monitor has confirmed each host that streams from the primary, or has found an unlisted standby.
+func (f *testFleet) hasConfirmedConnections(monitor *standbyMonitor) (isConfirmed bool) {
+	f.requireNoError(monitor.lineage.applyChange(func(l *lineage) {
+		monitor.mutex.Lock()
+		defer monitor.mutex.Unlock()
+		view := &standbyView{primary: monitor.primary.serverIdentity, listing: monitor.listing, reports: monitor.reports}
+		confirmed := slices.Collect(maps.Values(monitor.confirmed.receivers))
+		isConfirmed = len(l.standbys.unlisted) > 0 || !slices.ContainsFunc(slices.Collect(maps.Values(view.reports)), func(report *hostReport) bool {
+			return view.classifyUpstream(report) == upstreamPrimary && !slices.Contains(confirmed, report.getReceiverRun())
+		})
+	}))
+	return isConfirmed
 }
 
 // promoteStandby leaves the former primary running, with an outdated price:{1}.
@@ -269,10 +287,19 @@ func TestPlannedMaintenanceRefusesNoRead(t *testing.T) {
 	f.appendHosts(standby, other)
 	stopProofs := f.startProofs()
 	f.withdrawStandby(formatHostTarget(standby))
+	isOther := func(target string, _ *hostReport) bool { return target == formatHostTarget(other) }
+	f.restrictAwaitedStandbys(isOther)
 	f.expectProgressFor(time.Second)
 	f.requireNoError(standby.Stop("fast"))
+	f.requireNoError(f.awaitProgress())
+	missedLSN, err := pglogrepl.ParseLSN(f.execute("SELECT pg_current_wal_flush_lsn()"))
+	f.requireNoError(err)
 	f.expectProgressFor(cdc.EvidenceTimeout + time.Second)
 	f.withdrawStandby(formatHostTarget(standby)) // A script may repeat the command.
+	// A sender has no report, and is awaited only if it has flushed WAL from after its start. A failed query shows no position.
+	f.restrictAwaitedStandbys(func(_ string, report *hostReport) bool {
+		return report == nil || errors.Is(report.err, context.DeadlineExceeded) || errors.Is(report.err, errNoReply) || report.FlushedLSN >= missedLSN
+	})
 	f.requireNoError(standby.Resume())
 	f.waitUntilPromotable(formatHostTarget(standby))
 	stopProofs()
@@ -295,6 +322,7 @@ func TestOtherReplicationClientsDelayNothing(t *testing.T) {
 	f.execute("SELECT pg_create_logical_replication_slot('subscriber', 'pgoutput')")
 	f.config.UnpromotableStandbys = []string{"reports"}
 	f.start(priceTable).expectValue("price:{1}", "1.00")
+	f.restrictAwaitedStandbys(func(string, *hostReport) bool { return false })
 	defer f.startProofs()()
 	formatURL := func(name string) string {
 		return "--dbname=" + f.server.GetURL() + "&application_name=" + name + "-client"

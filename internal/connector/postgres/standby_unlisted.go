@@ -3,17 +3,15 @@ package postgres
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 )
 
-// These checks catch a config that lacks a standby. They never say which server is behind a sender or a slot: they only count
-// more of those than the hosts of url can have. So they can miss a standby, and no requirement on a host depends on them.
+// These checks catch a config that lacks a standby. Only a host's own reply accounts for a sender of the primary, so one that is
+// silent accounts for no new one. Names only rule a host out. No requirement on a host depends on these checks.
 
 // unlistedSeparator is in the target of each unlistedStandby, and in no host's.
 const unlistedSeparator = "@"
-
-// codeCannotConnectNow is the reply of a rewound or cloned server, which streams before its recovery is consistent.
-const codeCannotConnectNow = "57P03"
 
 var errUnlistedStandby = errors.New("no host of url accounts for this standby, so add its host to url or its name to unpromotable_standbys")
 
@@ -61,21 +59,89 @@ func (s *standbySet) listUnlistedProgress(listing *senderListing) (requirements 
 	return requirements
 }
 
-// recordSenders records the senders of each key that has more of them than hosts. A connection that lasts until hosts suffice for its key loses its record.
+// processRun identifies a WAL sender by its own start, and a WAL receiver by that of its server.
+type processRun struct{ startUnixMicro, processID int64 }
+
+func (s walSender) getRun() processRun { return processRun{s.StartUnixMicro, s.ProcessID} }
+
+func (r *hostReport) getReceiverRun() processRun { return processRun{r.StartUnixMicro, r.ReceiverID} }
+
+// confirmedConnections has both ends of the connections that hosts of url reported to the primary's address, at a time when the primary had
+// no other sender that could be theirs. A receiver connects only once, so this still holds while a host is silent.
+type confirmedConnections struct {
+	senders []processRun
+	// receivers has the last such receiver of each host, by its address.
+	receivers map[string]processRun
+}
+
+// senderCapacity is how many unconfirmed senders of the primary the hosts of url account for under one key.
+type senderCapacity struct {
+	// direct has the reports of the servers that stream from an address of the primary.
+	direct []*hostReport
+	// indirectCount is that of the servers that stream from an unknown address, less the senders that hosts have for them.
+	// Each accounts for a sender only while it streams, since that may be of a standby from which it cascades.
+	indirectCount int
+	// pendingCount is that of the hosts whose query has not ended since the senders or receivers changed.
+	pendingCount int
+	// hasLaggingSender is set if a sender lacks what one of the servers has, so that it may be of a standby which has been promoted.
+	hasLaggingSender bool
+}
+
+func (v *standbyView) getSenderCapacity(key string, senders walSenders) (capacity senderCapacity) {
+	runs, cascadingCount, confirmed := map[int64]bool{}, 0, slices.Collect(maps.Values(v.confirmed.receivers))
+	for address, report := range v.reports {
+		switch {
+		case address == v.primaryAddress:
+			continue
+		case report.askedLSN <= v.stableLSN:
+			capacity.pendingCount++
+			continue
+		case !report.isStandbyOf(v.primary), runs[report.StartUnixMicro]:
+			continue
+		}
+		runs[report.StartUnixMicro] = true
+		cascadingCount += len(report.Senders.selectKey(key))
+		if report.ReceiverID == 0 || getSenderKey(report.SenderName) != key || slices.Contains(confirmed, report.getReceiverRun()) {
+			continue
+		}
+		switch kind := v.classifyUpstream(report); {
+		case kind == upstreamPrimary:
+			capacity.direct = append(capacity.direct, report)
+		case kind == upstreamUnknown && v.checkUpstream(report) == nil:
+			capacity.indirectCount++
+		case kind == upstreamHost:
+			cascadingCount--
+			continue
+		default:
+			continue
+		}
+		isBehind := func(sender walSender) bool { return sender.FlushedLSN < min(report.FlushedLSN, report.askedLSN) }
+		capacity.hasLaggingSender = capacity.hasLaggingSender || report.checkStreaming(v.primary) != nil || slices.ContainsFunc(senders, isBehind)
+	}
+	capacity.indirectCount = max(0, capacity.indirectCount-max(0, cascadingCount))
+	return capacity
+}
+
+// recordSenders records the senders of each key that has more of them than hosts account for. A connection that lasts until they do loses its record.
 func (s *standbySet) recordSenders(view *standbyView) {
 	senders := view.listing.Senders.omitNames(view.policy.unpromotable)
-	// Each of these has streamed while all of them were attached, so no two are of one server.
-	live := slices.DeleteFunc(slices.Clone(senders), func(sender walSender) bool {
-		return view.listing.FlushedLSN <= view.stableLSN || sender.FlushedLSN <= view.stableLSN && !sender.IsHidden
+	isConfirmed := func(sender walSender) bool { return slices.Contains(view.confirmed.senders, sender.getRun()) }
+	view.confirmed.senders = slices.DeleteFunc(view.confirmed.senders, func(run processRun) bool {
+		return !slices.ContainsFunc(view.listing.Senders, func(sender walSender) bool { return sender.getRun() == run })
 	})
 	for _, sender := range senders {
-		key, hasSender := getSenderKey(sender.Name), func(standby unlistedStandby) bool { return standby.hasSender(sender) }
+		isAccounted, isSurplus := true, false
+		if !isConfirmed(sender) {
+			key := getSenderKey(sender.Name)
+			isAccounted, isSurplus = view.countSenders(key, slices.DeleteFunc(senders.selectKey(key), isConfirmed))
+		}
+		hasSender := func(standby unlistedStandby) bool { return standby.hasSender(sender) }
 		switch known := findElement(s.unlisted, hasSender); {
 		case known == nil:
-			if slices.Contains(live, sender) && len(live.selectKey(key)) > s.countPossibleHosts(key, view) {
+			if isSurplus && view.isLive(sender) {
 				s.unlisted = append(s.unlisted, unlistedStandby{name: sender.Name, startUnixMicro: sender.StartUnixMicro, processID: sender.ProcessID})
 			}
-		case (known.isWithdrawn || !known.needsWithdrawal) && view.hasHostForEachSender(key):
+		case (known.isWithdrawn || !known.needsWithdrawal) && isAccounted:
 			s.unlisted = slices.DeleteFunc(s.unlisted, hasSender)
 		case known.startUnixMicro == 0 || known.processID == 0:
 			known.startUnixMicro, known.processID = sender.StartUnixMicro, sender.ProcessID
@@ -86,52 +152,44 @@ func (s *standbySet) recordSenders(view *standbyView) {
 	})
 }
 
-// hasHostForEachSender reports whether as many servers of url stream under key as it has senders, on the primary and on those servers.
-// Each of the primary's must have flushed what those have, so that none can be of a standby which has been promoted.
-func (v *standbyView) hasHostForEachSender(key string) bool {
-	direct := v.listing.Senders.selectKey(key)
-	surplus, runs := len(direct), map[int64]bool{}
-	for _, report := range v.reports {
-		if report.checkStreaming(v.primary) != nil || runs[report.StartUnixMicro] {
-			continue
-		}
-		runs[report.StartUnixMicro], surplus = true, surplus+len(report.Senders.selectKey(key))
-		isBehind := func(sender walSender) bool { return sender.FlushedLSN < min(report.FlushedLSN, report.askedLSN) }
-		if getSenderKey(report.SenderName) == key && report.askedLSN != 0 && !slices.ContainsFunc(direct, isBehind) {
-			surplus--
-		}
-	}
-	return surplus <= 0
+// isLive reports whether sender has streamed while all of the listing's were attached. No two such senders are of one server.
+func (v *standbyView) isLive(sender walSender) bool {
+	return v.listing.FlushedLSN > v.stableLSN && (sender.FlushedLSN > v.stableLSN || sender.IsHidden)
 }
 
-// countPossibleHosts returns how many servers of url may have streamed under key since view.stableLSN.
-// One that does not stream can have only its last key, unless it has none and stops the markers itself, or replies that it is starting.
-func (s *standbySet) countPossibleHosts(key string, view *standbyView) (count int) {
-	runs := map[int64]bool{}
-	for address, report := range view.reports {
-		host, isCurrent := s.findHost(address), report.askedLSN > view.stableLSN
-		switch {
-		case address == view.primaryAddress, isCurrent && report.serverIdentity == view.primary:
-		case isCurrent && report.ReceiverID != 0:
-			if getSenderKey(report.SenderName) == key {
-				runs[report.StartUnixMicro] = true
-			}
-		case !isCurrent, hasCode(report.err, codeCannotConnectNow), host == nil, host.senderKey == "" && host.isAwaited(), host.senderKey == key:
-			count++
+// countSenders compares senders, which are the unconfirmed ones of key, with the replies of the hosts, and confirms them if it can.
+// Neither result is set while a reply or a flush is outstanding.
+func (v *standbyView) countSenders(key string, senders walSenders) (isAccounted, isSurplus bool) {
+	capacity := v.getSenderCapacity(key, senders)
+	hostCount := len(capacity.direct) + capacity.indirectCount
+	if len(senders) > hostCount || capacity.hasLaggingSender {
+		live := slices.DeleteFunc(slices.Clone(senders), func(sender walSender) bool { return !v.isLive(sender) })
+		return false, len(live) > hostCount+capacity.pendingCount
+	}
+	if len(senders) == len(capacity.direct) {
+		for _, sender := range senders {
+			v.confirmed.senders = append(v.confirmed.senders, sender.getRun())
+		}
+		if v.confirmed.receivers == nil {
+			v.confirmed.receivers = map[string]processRun{}
+		}
+		for _, report := range capacity.direct {
+			v.confirmed.receivers[report.endpoint.formatHost()] = report.getReceiverRun()
 		}
 	}
-	return count + len(runs)
+	return true, false
 }
 
-// selectUnlistedSlots returns those of slots that are neither unpromotable nor a host's, unless the hosts that have never streamed suffice for them.
-func (s *standbySet) selectUnlistedSlots(slots []physicalSlot, view *standbyView) []physicalSlot {
+// selectUnlistedSlots returns those of slots that are neither unpromotable nor named by a host, unless the hosts that have never streamed
+// suffice for them. It counts only the hosts that canOwnSlot accepts.
+func (s *standbySet) selectUnlistedSlots(slots []physicalSlot, view *standbyView, canOwnSlot func(*listedHost) bool) []physicalSlot {
 	slots = slices.DeleteFunc(slices.Clone(slots), func(slot physicalSlot) bool {
-		isOfHost := func(host listedHost) bool { return host.senderKey == getSenderKey(slot.Name) }
+		isOfHost := func(host listedHost) bool { return canOwnSlot(&host) && host.senderKey == getSenderKey(slot.Name) }
 		return slices.Contains(view.policy.unpromotable, slot.Name) || slices.ContainsFunc(s.hosts, isOfHost)
 	})
 	unnamed := slices.DeleteFunc(view.policy.listAddresses(), func(address string) bool {
 		host := s.findHost(address)
-		return address == view.primaryAddress || host != nil && (host.senderKey != "" || host.startUnixMicro == view.primary.StartUnixMicro)
+		return address == view.primaryAddress || host != nil && (!canOwnSlot(host) || host.senderKey != "" || host.startUnixMicro == view.primary.StartUnixMicro)
 	})
 	if len(slots) <= len(unnamed) {
 		return nil
@@ -161,12 +219,16 @@ func (s *standbySet) recordUnobservedSlots(view *standbyView) {
 			used = append(used, slot)
 		}
 	}
-	for _, slot := range s.selectUnlistedSlots(used, view) {
+	// No marker waits for a former primary, so a slot of its own that has been used needs a record like any other.
+	canOwnSlot := func(host *listedHost) bool {
+		return host.isAwaited() || host.role == roleWithdrawn && host.senderKey != ""
+	}
+	for _, slot := range s.selectUnlistedSlots(used, view, canOwnSlot) {
 		s.unlisted = append(s.unlisted, unlistedStandby{name: slot.Name, startUnixMicro: view.primary.StartUnixMicro, isSlot: true})
 	}
 }
 
-// checkSenderSurplus counts only the hosts that stream, and also their own senders. So it finds a standby that a silent or cascading host hides from recordSenders.
+// checkSenderSurplus counts only the hosts that stream, and also their own senders. So it also finds a standby that cascades from a host.
 func (v *standbyView) checkSenderSurplus() error {
 	senders, hostCount, runs := slices.Clone(v.listing.Senders), 0, map[int64]bool{v.primary.StartUnixMicro: true}
 	for _, report := range v.reports {
@@ -191,7 +253,7 @@ func (s *standbySet) listWarnings(view *standbyView) (warnings []string) {
 			addOnce(&names, standby.name)
 		}
 	}
-	for _, slot := range s.selectUnlistedSlots(view.listing.Slots, view) {
+	for _, slot := range s.selectUnlistedSlots(view.listing.Slots, view, func(*listedHost) bool { return true }) {
 		addOnce(&names, slot.Name)
 	}
 	for _, name := range names {
@@ -201,8 +263,15 @@ func (s *standbySet) listWarnings(view *standbyView) (warnings []string) {
 		warnings = append(warnings, err.Error())
 	}
 	for _, host := range s.hosts {
-		if report := view.reports[host.address]; host.role == roleWithdrawn && report != nil && report.checkStreaming(view.primary) == nil {
+		report := view.reports[host.address]
+		if report == nil || report.checkStreaming(view.primary) != nil {
+			continue
+		}
+		if host.role == roleWithdrawn {
 			warnings = append(warnings, fmt.Sprintf("the standby %s streams but is withdrawn, and must not be promoted", host.address))
+		}
+		if err := view.checkUpstream(report); err != nil {
+			warnings = append(warnings, err.Error())
 		}
 	}
 	return warnings

@@ -66,8 +66,11 @@ func TestStatusReportsAStandbyThatHasTheNameOfAStoppedHost(t *testing.T) {
 	f.withdrawStandby(formatHostTarget(withdrawn))
 	f.requireNoError(withdrawn.Stop("fast"))
 	f.waitUntilListed(0)
-	f.startStandby()
+	unlisted := f.startStandby()
 	f.waitForStandbyWarning(`is 1, expected at most the 0 of url that reply and stream; their names are ["walreceiver"]`)
+	f.waitUntilUnlisted(defaultStandbyName, 1)
+	f.promoteStandby(unlisted)
+	f.expectLastingRefusal()
 }
 
 // pg_receivewal stands for the pg_basebackup that fills a new standby through its slot.
@@ -159,9 +162,9 @@ func TestSendersAreUnlistedOnlyIfTheHostsCannotHaveThem(t *testing.T) {
 		"two senders of one start time": {buildReport("a", 200), "a", walSenders{first, second}, 2},
 		"host of another name":          {buildReport("b", 200), "b", walSenders{first}, 1},
 		"its earlier reply":             {buildReport("b", 100), "b", walSenders{first}, 0},
-		"silent host of the name":       {silent, "a", walSenders{first}, 0},
+		"silent host of the name":       {silent, "a", walSenders{first}, 1},
 		"silent host of another name":   {silent, "b", walSenders{first}, 1},
-		"starting host of another name": {&hostReport{probeResult: probeResult{err: &pgconn.PgError{Code: codeCannotConnectNow}}, askedLSN: 200}, "b", walSenders{first}, 0},
+		"starting host of another name": {&hostReport{probeResult: probeResult{err: &pgconn.PgError{Code: "57P03"}}, askedLSN: 200}, "b", walSenders{first}, 1},
 		"second address of the primary": {&hostReport{probeResult: probeResult{serverIdentity: primary}, askedLSN: 200}, "a", walSenders{first}, 1},
 	} {
 		set := standbySet{hosts: []listedHost{{address: address, senderKey: getSenderKey(test.lastName)}}}
@@ -196,7 +199,7 @@ func TestUnlistedConnectionLosesItsRecordOnlyIfItStreamsAndHostsSuffice(t *testi
 	} {
 		report := &hostReport{
 			probeResult: probeResult{serverIdentity: serverIdentity{7, 1, 11}}, IsStandby: true, CanSeeReceiver: true,
-			ReceiverID: 41, ReceivedTimeline: 1, FlushedLSN: 200, SenderName: "a", Senders: test.cascading, askedLSN: 200,
+			ReceiverID: 41, ReceivedTimeline: 1, FlushedLSN: 200, SenderName: "a", Senders: test.cascading, askedLSN: 201,
 		}
 		set, listing := standbySet{unlisted: []unlistedStandby{{name: "a", startUnixMicro: 50, processID: 1}}}, &senderListing{FlushedLSN: 200, Senders: test.senders}
 		set.recordSenders(&standbyView{primary: serverIdentity{7, 1, 9}, policy: new(standbyPolicy), listing: listing, reports: map[string]*hostReport{"db-2:5432": report}, stableLSN: 200})
@@ -206,16 +209,57 @@ func TestUnlistedConnectionLosesItsRecordOnlyIfItStreamsAndHostsSuffice(t *testi
 	}
 }
 
-func TestSilentHostWithoutANameAccountsForASenderOnlyWhileItIsAwaited(t *testing.T) {
-	const address = "db-1:5432"
-	for role, expectedCount := range map[hostRole]int{roleJoining: 0, rolePrimary: 1, roleWithdrawn: 1} {
-		set := standbySet{hosts: []listedHost{{address: address, role: role}}}
-		set.recordSenders(&standbyView{
-			primary: serverIdentity{7, 2, 9}, policy: new(standbyPolicy), listing: &senderListing{FlushedLSN: 200, Senders: walSenders{{50, 1, "a", false, 200}}},
-			reports: map[string]*hostReport{address: {probeResult: probeResult{err: errNoReply}, askedLSN: 200}}, stableLSN: 100,
-		})
-		if len(set.unlisted) != expectedCount {
-			t.Errorf("role %d: the unlisted standbys are %v, expected %d", role, set.unlisted, expectedCount)
+func TestHostHidesNoUnlistedStandbyOfItsName(t *testing.T) {
+	for _, role := range []hostRole{roleJoining, rolePromotable, rolePrimary, roleWithdrawn} {
+		for _, senderKey := range []string{"", getSenderKey("a")} {
+			set := standbySet{hosts: []listedHost{{address: "db-2:5432", role: role, senderKey: senderKey}}}
+			set.recordSenders(buildOneSenderView(&hostReport{probeResult: probeResult{err: errNoReply}, askedLSN: 200}))
+			if err := checkUnlistedRecord(&set); err != nil {
+				t.Errorf("beside a silent host of role %d and key %q: %v", role, senderKey, err)
+			}
 		}
+	}
+}
+
+func TestSilentHostAccountsOnlyForAConnectionThatItReportedToThePrimary(t *testing.T) {
+	for name, test := range map[string]struct {
+		upstream      string
+		laterSender   walSender
+		expectedCount int
+	}{
+		"the same connection": {"db-1:5432", walSender{50, 1, "a", false, 200}, 0},
+		"a later connection":  {"db-1:5432", walSender{60, 2, "a", false, 200}, 1},
+		"unknown upstream":    {"db-3:5432", walSender{50, 1, "a", false, 200}, 1},
+	} {
+		var set standbySet
+		view := buildOneSenderView(buildStreamingReport())
+		view.listing.primaryAddresses, view.reports["db-2:5432"].upstreamAddresses = []string{"db-1:5432"}, []string{test.upstream}
+		set.recordSenders(view)
+		view.listing.Senders, view.reports["db-2:5432"] = walSenders{test.laterSender}, &hostReport{probeResult: probeResult{err: errNoReply}, askedLSN: 200}
+		if set.recordSenders(view); len(set.unlisted) != test.expectedCount {
+			t.Errorf("%s: the unlisted standbys are %v, expected %d", name, set.unlisted, test.expectedCount)
+		}
+	}
+}
+
+func TestDeadFormerPrimaryHidesNoSlotThatWasUsedWhileTheOriginWasDown(t *testing.T) {
+	for _, senderKey := range []string{"", getSenderKey("third")} {
+		set := standbySet{timeline: timelineFloor{7, 1}, hosts: []listedHost{{address: "db-2:5432", role: rolePrimary, senderKey: senderKey}}}
+		view := buildOneSenderView(&hostReport{probeResult: probeResult{err: errNoReply}})
+		view.listing = &senderListing{FlushedLSN: 200, Slots: []physicalSlot{{"third", true, 150}}}
+		set.recordUnobservedSlots(view)
+		if err := checkUnlistedRecord(&set); err != nil {
+			t.Errorf("beside a former primary of key %q: %v", senderKey, err)
+		}
+	}
+}
+
+func TestHiddenSenderIsRecordedWithoutAPosition(t *testing.T) {
+	var set standbySet
+	view := buildOneSenderView(&hostReport{probeResult: probeResult{err: errNoReply}, askedLSN: 200})
+	view.listing.Senders = walSenders{{0, 1, "a", true, 0}}
+	set.recordSenders(view)
+	if err := checkUnlistedRecord(&set); err != nil {
+		t.Error(err)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -71,11 +72,39 @@ func (f *testFleet) awaitProgress() error {
 	defer watcher.Wait()
 	defer cancel()
 	watcher.Go(func() { f.expectNoStandbyOutage(ctx) })
+	defer f.checkAwaitedStandbys()
 	for deadline := time.Now().Add(raisedTimeout); ; {
 		if _, err := f.backend.AwaitProgress(); !errors.Is(err, context.DeadlineExceeded) || time.Now().After(deadline) {
 			return err
 		}
 	}
+}
+
+// awaitedStandbyFilter takes the last report of target, which is nil for a standby outside url.
+type awaitedStandbyFilter func(target string, report *hostReport) bool
+
+// restrictAwaitedStandbys makes awaitProgress fail the test if a marker depends on a standby that mayBeAwaited rejects, however short the wait.
+func (f *testFleet) restrictAwaitedStandbys(mayBeAwaited awaitedStandbyFilter) {
+	f.mayBeAwaited.Store(&mayBeAwaited)
+}
+
+func (f *testFleet) checkAwaitedStandbys() bool {
+	monitor := f.connector.getStandbyMonitor()
+	if monitor == nil || f.mayBeAwaited.Load() == nil {
+		return true
+	}
+	var unexpected []string
+	err := monitor.lineage.applyChange(func(l *lineage) {
+		monitor.mutex.Lock()
+		defer monitor.mutex.Unlock()
+		mayBeAwaited := *f.mayBeAwaited.Load()
+		unexpected = slices.DeleteFunc(l.standbys.listAwaited(), func(target string) bool { return mayBeAwaited(target, monitor.reports[target]) })
+	})
+	if err != nil || len(unexpected) > 0 {
+		f.Errorf("markers wait for %q (error: %v), expected no wait for them", unexpected, err)
+		return false
+	}
+	return true
 }
 
 // expectNoStandbyOutage fails the test if a marker outlasts cdc.EvidenceTimeout for a standby that is down, and not only late.
@@ -84,6 +113,9 @@ func (f *testFleet) expectNoStandbyOutage(ctx context.Context) {
 	const interval = 20 * time.Millisecond
 	outage := missingStandbyDelay
 	for range clock.Ticks(ctx, interval) {
+		if !f.checkAwaitedStandbys() {
+			return
+		}
 		for _, standby := range f.connector.getStandbyMonitor().listMissing() {
 			if errors.Is(standby.cause, errStandbyBehind) || errors.Is(standby.cause, errNoReply) || errors.Is(standby.cause, context.DeadlineExceeded) {
 				continue
