@@ -44,8 +44,8 @@ type Postgres struct {
 	// PromotableStandbys is a former setting, which CheckSettings refuses with its replacement.
 	PromotableStandbys []string `toml:"promotable_standbys,omitempty"`
 
-	// otherShardCount is the number of other shards that have the same URL.
-	otherShardCount int
+	// otherShardSlots has the slot of each other shard that has the same URL.
+	otherShardSlots []string
 	// foreignShards lists the shards that have another URL.
 	foreignShards []keyspace.Shard
 }
@@ -64,7 +64,12 @@ func (c *Postgres) FindForeignShard(key []byte) (shard keyspace.Shard, isFound b
 }
 
 // CountShards returns the number of shards whose keys the database holds.
-func (c *Postgres) CountShards() int { return 1 + c.otherShardCount }
+func (c *Postgres) CountShards() int { return 1 + len(c.otherShardSlots) }
+
+// IsSlotOfOtherShard reports whether name is the slot and the publication of another of those shards.
+func (c *Postgres) IsSlotOfOtherShard(name string) bool {
+	return slices.Contains(c.otherShardSlots, name)
+}
 
 // GetSlot returns the name of the replication slot and of the publication.
 func (c *Postgres) GetSlot() string { return cmp.Or(c.Slot, defaultSlot) }

@@ -74,18 +74,22 @@ func (f *Fleet) buildView(index int) *Fleet {
 	return &view
 }
 
+func (c *Postgres) formatShardSlot(index int) string {
+	return fmt.Sprintf("%s_s%d", c.GetSlot(), index)
+}
+
 // buildView gives each shard a slot of its own, because slot names are unique within a PostgreSQL server.
 func (c *Postgres) buildView(shard keyspace.Shard, shards []Shard) *Postgres {
 	view := *c
 	if !shard.IsWhole() {
-		view.Slot = fmt.Sprintf("%s_s%d", c.GetSlot(), shard.GetIndex())
+		view.Slot = c.formatShardSlot(shard.GetIndex())
 	}
 	if own := shards[shard.GetIndex()].Postgres; own != nil {
 		view.URL, view.StandbyURL, view.PasswordFile = own.URL, own.StandbyURL, cmp.Or(own.PasswordFile, c.PasswordFile)
 	}
 	for index, other := range shards {
 		if index != shard.GetIndex() && cmp.Or(other.Postgres, &ShardDatabase{URL: c.URL}).URL == view.URL {
-			view.otherShardCount++
+			view.otherShardSlots = append(view.otherShardSlots, c.formatShardSlot(index))
 		} else if index != shard.GetIndex() {
 			view.foreignShards = append(view.foreignShards, shard.GetCount().GetShard(index))
 		}

@@ -72,6 +72,37 @@ func TestMigrationOfAKeysConstraintRejectsNoUpdate(t *testing.T) {
 	}
 }
 
+func TestSetUpOfShardsReplacesTheApplicationsIdentityIndex(t *testing.T) {
+	t.Parallel()
+	for name, statement := range map[string]string{"plain": "SELECT 1", "generated column": "ALTER TABLE offers ADD doubled int GENERATED ALWAYS AS (price * 2) STORED"} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, offersSchema+";"+statement+`; ALTER TABLE offers REPLICA IDENTITY USING INDEX offer_key;
+				CREATE PUBLICATION lodestar_s0 FOR TABLE offers WITH (publish_via_partition_root); CREATE PUBLICATION lodestar_s1 FOR TABLE offers WITH (publish_via_partition_root)`)
+			f.config.Tables = []config.PostgresTable{offerTable}
+			for _, shard := range (&config.Fleet{Shards: make([]config.Shard, 2), Origin: config.Origin{Postgres: f.config}}).ListShards() {
+				f.config = shard.Origin.Postgres
+				f.applyAllStatements()
+				f.execute("UPDATE offers SET price = 11")
+			}
+			f.execute("ALTER TABLE offers DROP CONSTRAINT offer_key; ALTER TABLE offers ADD CONSTRAINT offer_key UNIQUE (product, seller); UPDATE offers SET price = 12")
+		})
+	}
+}
+
+// PostgreSQL has no identity for a second key that outlasts every migration.
+func TestSetUpNamesTheMigrationsThatDropItsIdentityIndex(t *testing.T) {
+	const repair = "ALTER TABLE public.offers REPLICA IDENTITY DEFAULT"
+	f := newFleet(t, offersSchema+"; ALTER TABLE offers ADD doubled int GENERATED ALWAYS AS (price * 2) STORED")
+	f.config.Tables = []config.PostgresTable{offerTable}
+	if output := f.applyAllStatements(); !strings.Contains(output, `one of its columns ("product", "seller", "id")`) || !strings.Contains(output, repair) {
+		t.Errorf("the set-up printed %s, expected the index's columns and %s", output, repair)
+	}
+	f.execute("ALTER TABLE offers DROP id, ADD new_id bigserial PRIMARY KEY; " + repair)
+	f.execute("UPDATE offers SET price = 12")
+	f.applyAllStatements()
+	f.start(offerTable).expectValue("offer:1:1", "12")
+}
+
 func TestSetUpUndoesItsChangesOnceATableIsUnmapped(t *testing.T) {
 	const partitioned = `; CREATE TABLE bids (LIKE offers, PRIMARY KEY (id, product), UNIQUE (product, seller)) PARTITION BY LIST (product); CREATE TABLE other_bids PARTITION OF bids DEFAULT;
 		CREATE TABLE shared (LIKE offers INCLUDING ALL)`

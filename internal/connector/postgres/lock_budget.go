@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/connector/postgres/mapping"
@@ -11,7 +12,8 @@ import (
 )
 
 // Reads leave the server's other sessions part of its lock table. The read connections share a quarter of it.
-// A read that exceeds its connection's share runs alone among such reads, and is refused if it needs over half.
+// A read that exceeds its connection's share runs alone among such reads of its shard, and is refused if it needs over half.
+// The shards of a database share that half through a shardLock.
 
 var errWideReadTimeout = errors.New("other queries that lock many partitions are running, expected them to end or a larger max_locks_per_transaction")
 
@@ -38,7 +40,18 @@ func (c *connector) reserveLocks(ctx context.Context, f *mapping.Family, lockCou
 	if c.wideReads.Acquire(ctx, 1) != nil {
 		return nil, &cdc.QueryError{Err: errWideReadTimeout}
 	}
-	return func() { c.wideReads.Release(1) }, nil
+	shardCount := c.config.CountShards()
+	if shardCount == 1 {
+		return func() { c.wideReads.Release(1) }, nil
+	}
+	if err := c.shardLock.acquireLock(ctx, c.session.Load(), lockCount > f.Table.LockTableSize/2/shardCount); err != nil {
+		c.wideReads.Release(1)
+		return nil, &cdc.QueryError{Err: fmt.Errorf("wait for the other shards' queries that lock many partitions: %w", err)}
+	}
+	return func() {
+		c.shardLock.releaseLock()
+		c.wideReads.Release(1)
+	}, nil
 }
 
 // CountQueryKeys implements cdc.BatchLimiter.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -137,4 +139,44 @@ func TestReadsAboveTheirShareOfTheLockTableRunAlone(t *testing.T) {
 	}
 	release()
 	f.requireNoError(f.export("/export", host.ExportOptions{}))
+}
+
+// The test's connection stands for another shard.
+func TestShardsShareHalfOfTheLockTable(t *testing.T) {
+	const (
+		isShardLock = "application_name = '" + shardLockApplicationName + "'"
+		modesQuery  = "SELECT coalesce(string_agg(mode || ' ' || granted, ','), 'none') FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE locktype = 'advisory' AND " + isShardLock
+	)
+	f := newFleet(t, buildSalesSchema(70), smallLockTable...)
+	f.config = (&config.Fleet{Shards: make([]config.Shard, 2), Origin: config.Origin{Postgres: f.config}}).ListShards()[0].Origin.Postgres
+	family := f.start(saleTable).awaitFamily("sale")
+	otherShard, partSize := f.connect(), family.Table.LockTableSize/2/2
+	attemptRead := func(lockCount int) bool {
+		release, err := f.connector.reserveLocks(t.Context(), family, lockCount)
+		if err == nil {
+			release()
+		}
+		return err == nil
+	}
+	f.executeOn(otherShard, "SELECT pg_advisory_lock_shared("+shardLockKey+")")
+	f.waitUntil("a read within the shard's part runs", func() bool { return attemptRead(partSize) })
+	f.waitUntil("its lock is released", func() bool { return f.execute(modesQuery) == "none" })
+
+	var hasRun atomic.Bool
+	var reads sync.WaitGroup
+	t.Cleanup(reads.Wait)
+	reads.Go(func() {
+		for t.Context().Err() == nil && !hasRun.Load() {
+			hasRun.Store(attemptRead(partSize + 1))
+		}
+	})
+	f.waitUntil("the read waits or runs", func() bool { return f.execute(modesQuery) == "ExclusiveLock false" || hasRun.Load() })
+	if hasRun.Load() {
+		t.Fatalf("a read of %d relations ran beside another shard's, expected it to wait", partSize+1)
+	}
+	f.executeOn(otherShard, "SELECT pg_advisory_unlock_all()")
+	f.waitUntil("the read runs", hasRun.Load)
+
+	f.execute("SELECT count(pg_terminate_backend(pid, 60000)) FROM pg_stat_activity WHERE " + isShardLock)
+	f.waitUntil("a read runs after the server has closed the connection", func() bool { return attemptRead(partSize + 1) })
 }

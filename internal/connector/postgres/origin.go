@@ -54,6 +54,7 @@ type connector struct {
 	misplacedRowLogTimes sync.Map
 	// wideReads admits one read that exceeds a connection's share of the server's lock table.
 	wideReads *semaphore.Weighted
+	shardLock shardLock
 	// slotRecord is what the database last had. It is nil until a session has claimed the slot.
 	slotRecord atomic.Pointer[slotRecord]
 	// session is nil while there is none.
@@ -108,7 +109,12 @@ func Start(env *rpc.Loop, options host.Options, settings *config.Postgres) (*Ori
 func (o *Origin) Close() error {
 	o.stop()
 	o.goroutines.Wait()
-	return o.Origin.Close()
+	err := o.Origin.Close()
+	if o.connector.wideReads.TryAcquire(1) { // Otherwise the server ends the session.
+		o.connector.shardLock.disconnect()
+		o.connector.wideReads.Release(1)
+	}
+	return err
 }
 
 // awaitLineage returns nil once a successor would have each earlier change of the lineage.

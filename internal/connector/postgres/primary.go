@@ -29,9 +29,14 @@ const (
 // readOnlyCondition is true on a standby, and on a primary that was made read-only for a switchover.
 const readOnlyCondition = "pg_catalog.current_setting('transaction_read_only')::boolean"
 
+// unsuitableServerError is the reason for which the origin has closed a connection whose login had succeeded.
+type unsuitableServerError string
+
+func (e unsuitableServerError) Error() string { return string(e) }
+
 var (
-	errReadOnly    = errors.New("the server is a standby or has default_transaction_read_only on, expected the primary that takes writes")
-	errOtherServer = errors.New("the connection leads to another server or database than the one that the origin follows")
+	errReadOnly    error = unsuitableServerError("the server is a standby or has default_transaction_read_only on, expected the primary that takes writes")
+	errOtherServer       = errors.New("the connection leads to another server or database than the one that the origin follows")
 )
 
 // requirePrimary makes a connection attempt skip each host that takes no writes.
@@ -41,7 +46,7 @@ func requirePrimary(options *pgconn.Config) {
 		if validateAttributes != nil {
 			if err := validateAttributes(ctx, conn); err != nil {
 				// Wrapping would let prefer-standby fall back to a host without validation.
-				return errors.New("target_session_attrs: " + err.Error())
+				return unsuitableServerError("target_session_attrs: " + err.Error())
 			}
 		}
 		isReadOnly, err := querySimpleText(ctx, conn, "SELECT "+readOnlyCondition)
@@ -152,7 +157,11 @@ type loginRejection struct {
 	receivedAt time.Time
 }
 
+// isLoginRejected takes the joined errors of all attempts. Under sslmode=prefer, one without TLS follows even a successful login.
 func isLoginRejected(err error) bool {
+	if _, hasLoggedIn := errors.AsType[unsuitableServerError](err); hasLoggedIn {
+		return false
+	}
 	return hasCode(err, codeTooManyConnections, classInvalidAuthorization) || errors.Is(err, errPasswordFile)
 }
 

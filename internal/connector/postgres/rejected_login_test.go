@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"example.com/lodestar/internal/connector/postgres/postgrestest"
 	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/origin"
@@ -123,4 +125,16 @@ func TestNoConnectionOfASessionStaysIdle(t *testing.T) {
 	f.waitUntil("the write connection has run a keepalive", func() bool {
 		return f.execute("SELECT count(*) > 0 FROM pg_stat_activity WHERE application_name LIKE 'lodestar-writer%' AND query LIKE '%keepalive%'") == "t"
 	})
+}
+
+// Under sslmode=prefer, pgconn joins the errors of the attempts with and without TLS.
+func TestReadOnlyServerIsNoRejectedLogin(t *testing.T) {
+	rejection := &pgconn.PgError{Code: "28000", Message: "no pg_hba.conf entry, no encryption"}
+	options := &pgconn.Config{ValidateConnect: func(context.Context, *pgconn.PgConn) error { return pgconn.ErrReadOnlyConnection }}
+	requirePrimary(options)
+	for _, first := range []error{errReadOnly, options.ValidateConnect(t.Context(), nil), nil} {
+		if err := errors.Join(first, rejection); isLoginRejected(err) != (first == nil) {
+			t.Errorf("isLoginRejected = %t for %v, expected the opposite", first != nil, err)
+		}
+	}
 }

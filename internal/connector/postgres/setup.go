@@ -75,6 +75,9 @@ func findProblems(ctx context.Context, settings *config.Postgres, triesReplicati
 	if err := checkStandbyPrivilege(ctx, conn, settings, server.Role, &problems); err != nil {
 		return nil, err
 	}
+	if err := checkRestoredObjects(ctx, conn, settings.GetSlot(), &problems); err != nil {
+		return nil, err
+	}
 	catalog, err := newCatalogReader(ctx, conn, searchPath, settings.GetSlot())
 	if err != nil {
 		return nil, err
@@ -84,7 +87,7 @@ func findProblems(ctx context.Context, settings *config.Postgres, triesReplicati
 		return nil, fmt.Errorf("look up the tables: %w", err)
 	}
 	for _, family := range settings.Tables {
-		if err := checkFamily(ctx, catalog, seen, &family, server.Role, &problems); err != nil {
+		if err := checkFamily(ctx, settings, catalog, seen, &family, server.Role, &problems); err != nil {
 			return nil, fmt.Errorf("check table %q: %w", family.Table, err)
 		}
 	}
@@ -110,7 +113,7 @@ func checkReplicationLogin(ctx context.Context, settings *config.Postgres, serve
 	}
 }
 
-func checkFamily(ctx context.Context, catalog *catalogReader, seen *observation, family *config.PostgresTable, role string, problems *mapping.Problems) error {
+func checkFamily(ctx context.Context, settings *config.Postgres, catalog *catalogReader, seen *observation, family *config.PostgresTable, role string, problems *mapping.Problems) error {
 	table, setup := seen.tables[family.Table], mapping.Setup{Publication: catalog.publication}
 	var keyColumns []string
 	for _, other := range seen.mappings.families {
@@ -161,6 +164,9 @@ func checkFamily(ctx context.Context, catalog *catalogReader, seen *observation,
 				Statement:   "GRANT USAGE ON SEQUENCE " + access.UnusableSequences + " TO " + role, IsAdvisory: true,
 			})
 		}
+	}
+	for index, other := range access.OtherPublications {
+		access.OtherPublications[index].IsOfShard = settings.IsSlotOfOtherShard(other.Name)
 	}
 	setup.OtherPublications, setup.InvalidIndexes, setup.IsSubscriber = access.OtherPublications, access.InvalidIndexes, access.IsSubscriber
 	_, tableProblems := mapping.NewFamily(family, table, setup)

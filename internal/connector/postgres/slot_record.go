@@ -35,7 +35,10 @@ SELECT json_build_object('unusedID', (array_agg(id ORDER BY number) FILTER (WHER
 	'id', id, 'isLegacy', number = 0, 'isOwn', pg_get_userbyid(lomowner) = current_user, 'isShared', ` + isSharedObject + `,
 	'text', CASE WHEN (` + isSharedObject + ` OR pg_has_role(lomowner, 'USAGE')) AND ` + isTrustedOwner + ` THEN encode(lo_get(oid, 0, 256), 'escape') END
 ) ORDER BY number) FILTER (WHERE oid IS NOT NULL))::text
-FROM generate_series(0, 256) AS number,
+FROM generate_series(0, 256) AS number, ` + slotObjectJoins
+
+// slotObjectJoins adds the OID and any metadata of the large object of each number.
+const slotObjectJoins = `
 	LATERAL (SELECT $1::text || CASE number WHEN 0 THEN ' ' || current_user ELSE '/' || number END) names(name),
 	LATERAL (SELECT ('x' || left(encode(sha256(convert_to(name, 'UTF8')), 'hex'), 8))::bit(32)::int8 | 2147483648) hash(id)
 	LEFT JOIN LATERAL (SELECT * FROM pg_largeobject_metadata WHERE oid = id::oid LIMIT 1) found ON true`

@@ -48,6 +48,19 @@ func TestBackupRoleCanDumpTheDatabase(t *testing.T) {
 	f.expectDump()
 }
 
+func TestSetUpSharesTheRecordsOfARestoreWithoutPrivileges(t *testing.T) {
+	f := newFleetOfRole(t).start(priceTable)
+	f.expectValue("price:{1}", "1.00")
+	_, err := reserveVersions(t.Context(), f.config, time.Now())
+	f.requireNoError(err)
+	f.stopOriginAndAwaitSlot()
+	f.execute(`REASSIGN OWNED BY origin TO postgres; SELECT lo_from_bytea(1234, 'an invoice'); GRANT SELECT ON LARGE OBJECT 1234 TO backup;
+		DO $$BEGIN EXECUTE (SELECT format('REVOKE ALL ON LARGE OBJECT %s FROM PUBLIC', string_agg(oid::text, ', ')) FROM pg_largeobject_metadata); END$$`)
+	f.applyAllStatements()
+	f.expectDump()
+	f.expectQueryResult("SELECT string_agg(oid::text, ', ') FROM pg_largeobject_metadata WHERE NOT "+isSharedObject, "1234")
+}
+
 func TestRecordsOfRelease5d96ac2bAreMigrated(t *testing.T) {
 	f := newFleetOfRole(t)
 	record := fmt.Sprintf("lodestar slot of fleet %016x, released false, budget 00000000000000000100 of 00000000000000010000 at 00000001800000000000", uint64(keyspace.NewLogID(7, true)))

@@ -46,12 +46,12 @@ func TestCascadingHostIsNotTakenForAnUnlistedStandbyOfADefaultName(t *testing.T)
 	}
 	f.waitForStandbyWarning(expected)
 	f.waitUntilUnlisted(defaultStandbyName, 1)
-	f.executeAt(host, "ALTER SYSTEM SET recovery_target_timeline = current") // So it shows no later timeline.
+	// The host returns to the primary without a sight of the later timeline.
+	f.executeAt(host, "ALTER SYSTEM SET primary_conninfo = 'host="+getSocketDirectory(f.server)+" user=postgres sslmode=disable'")
 	f.requireNoError(host.Stop("fast"))
 	f.promoteStandby(unlisted)
 	f.requireNoError(host.Resume())
-	f.attachStandby(host, f.server, defaultStandbyName)
-	f.waitUntilListed(1)
+	f.waitUntil("the host streams", func() bool { return f.executeAt(host, "SELECT status FROM pg_stat_wal_receiver") == "streaming" })
 	f.expectLastingRefusal()
 }
 

@@ -82,6 +82,8 @@ SELECT encode(sha256(convert_to(ROW(
 	ARRAY(SELECT ROW(oid, xmin) FROM pg_class WHERE oid = ANY (members.ids)),
 	ARRAY(SELECT xmin FROM pg_inherits WHERE inhrelid = ANY (members.ids)),
 	ARRAY(SELECT xmin FROM pg_index WHERE indrelid = ANY (members.ids)),
+	ARRAY(SELECT ROW(oid, xmin) FROM pg_constraint WHERE conrelid = root.id AND contype IN ('p', 'u')),
+	ARRAY(SELECT ROW(oid, xmin) FROM pg_cast WHERE castsource = ANY (request.types::oid[]) AND casttarget = 'json'::regtype),
 	ARRAY(SELECT ROW(oid, xmin, (SELECT xmin FROM pg_namespace WHERE oid = collnamespace)) FROM pg_collation
 		WHERE oid = ANY (ARRAY(SELECT unnest(indcollation::oid[]) FROM pg_index WHERE indrelid = root.id))),
 	ARRAY(SELECT xmin FROM pg_attribute WHERE attnum > 0
@@ -110,7 +112,8 @@ SELECT to_json(description) FROM (SELECT root.id::int8 AS id, is_being_altered A
 	(SELECT to_json(p) FROM (` + publicationQuery + `) p) AS publication) description`
 
 // ATTACH PARTITION and DETACH PARTITION update the row of each user column. A row that the
-// command that created the table wrote, and that is inherited, thus shows that neither has run.
+// command that created the table wrote, and that is inherited, thus shows that neither has run. So does one of the
+// next command ID, which stores the inherited defaults: an insert before an ATTACH PARTITION would have used that ID.
 const membersQuery = `
 SELECT c.oid::int8 AS id, (SELECT quote_ident(nspname) FROM pg_namespace WHERE oid = relnamespace) AS schema, quote_ident(relname) AS name,
 	relkind AS kind, relpersistence AS persistence, relispartition AS isPartition, relrowsecurity AS hasRowSecurity, relreplident = 'f' AS hasFullIdentity, relreplident = 'i' AS hasIndexIdentity,
@@ -121,7 +124,8 @@ SELECT c.oid::int8 AS id, (SELECT quote_ident(nspname) FROM pg_namespace WHERE o
 	(SELECT xmin::text::int8 FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1) AS creatorID,
 	relfilenode IN (0, c.oid) AND EXISTS (SELECT FROM pg_attribute created, pg_attribute inherited
 		WHERE created.attrelid = c.oid AND created.attnum = -1 AND inherited.attrelid = c.oid AND inherited.attinhcount > 0
-		AND inherited.xmin = created.xmin AND inherited.cmin = created.cmin AND inherited.xmax = 0 AND created.xmax = 0) AS isCreatedEmpty,
+		AND inherited.xmin = created.xmin AND inherited.cmin::text::int8 - created.cmin::text::int8 IN (0, 1)
+		AND inherited.xmax = 0 AND created.xmax = 0) AS isCreatedEmpty,
 	CASE WHEN relispartition THEN (SELECT inhparent::int8 FROM pg_inherits WHERE inhrelid = c.oid) END AS parentID, partition_key.*,
 	(SELECT count(*) FROM pg_index WHERE indrelid = c.oid) AS indexCount,
 	(SELECT json_agg(i ORDER BY i.id) FROM (` + indexesQuery + ` AND indpred IS NULL AND indisunique AND indimmediate) i) AS indexes,
@@ -146,7 +150,7 @@ const indexSignature = `ROW(indclass, indcollation, indoption)::text`
 
 // A constraint's OID, unlike its index's, survives REINDEX CONCURRENTLY.
 const indexesQuery = `
-SELECT coalesce((SELECT oid FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')), indexrelid)::int8 AS id,
+SELECT coalesce((SELECT oid FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')), indexrelid)::int8 AS id, indexrelid::int8 AS relationID,
 	(SELECT quote_ident(relname) FROM pg_class WHERE oid = indexrelid) AS name, indisprimary AS isPrimary, indcheckxmin AS checksXmin, ` + indexSignature + ` AS signature,
 	indoption::int2[] AS options, ROW(indcollation, ARRAY(SELECT (SELECT opcfamily FROM pg_opclass WHERE oid = class_id) FROM unnest(indclass::oid[]) AS class_id))::text AS comparison,
 	` + isIdentityIndex + ` AS isIdentity, NOT ` + isBTree + ` AS isUnordered,

@@ -15,6 +15,8 @@ type Definition struct {
 	content uint64
 	// formerContents maps what content was, before its latest enum labels were added, to the ID of the first of those. It is not stored.
 	formerContents map[uint64]uint32
+	// unconstrainedContent is what content was before the key's index became a constraint's, if it did. It is not stored.
+	unconstrainedContent uint64
 	// publication covers the table's membership in the publication.
 	publication uint64
 	// rowVersions identifies the catalog rows of the table and its columns. Attaching the table to a parent, whose
@@ -54,6 +56,7 @@ func (f *Family) setDefinition() {
 		}
 	}
 	content := []any{f.template.Literals, f.objectIndexes, settings.HasJSONArrays(), settings.HasRFC3339Times(), f.findKeyIndex().ID}
+	keyIndexPosition := len(content) - 1
 	if f.IsList() {
 		// No list depends on its index.
 		content = []any{f.template.Literals, f.children.template.Literals, f.children.fieldIndexes}
@@ -75,6 +78,10 @@ func (f *Family) setDefinition() {
 	f.Definition = Definition{
 		content: contentHash, formerContents: formerContents, publication: hashFacts(table.Publication.Definition),
 		Layout: Layout{names: hashFacts(versions), indexes: hashFacts(published[:lastIndex])},
+	}
+	if index := f.findKeyIndex(); !f.IsList() && index.RelationID != index.ID {
+		content[keyIndexPosition] = index.RelationID
+		f.Definition.unconstrainedContent, _ = hashWithTypes(content, f.ListTypes())
 	}
 	f.Definition.rowVersions = []uint64{hashFacts(table.FindMember(table.ID).Version)}
 	for _, column := range table.Columns {
@@ -100,7 +107,7 @@ func (d *Definition) hasMembersOf(earlier *Definition, isMatch func(first, secon
 }
 
 func (d *Definition) hasContentOf(earlier *Definition) bool {
-	return d.content == earlier.content || d.FindFirstNewLabelID(earlier) != 0
+	return d.content == earlier.content || d.unconstrainedContent != 0 && d.unconstrainedContent == earlier.content || d.FindFirstNewLabelID(earlier) != 0
 }
 
 // FindFirstNewLabelID returns 0, unless d differs in content from earlier only by the enum labels from that ID on.

@@ -15,10 +15,11 @@ import (
 const IdentityIndexPrefix = "lodestar_identity_"
 
 const (
-	indexCost         = "the build reads the table twice and blocks no write. The index takes disk space and an entry for each insert, and limits its columns to 2,704 bytes a row"
-	indexIdentityCost = "a brief exclusive lock, and the old values of the index's columns in the WAL of each delete, and of each update that changes one. " +
-		"Set another identity before a migration or a schema tool drops this index or one of its columns, or PostgreSQL rejects the table's updates. " +
-		"Until then those columns stay NOT NULL, and unique together"
+	indexCost = "the build reads the table twice and blocks no write. The index takes disk space and an entry for each insert, and limits its columns to 2,704 bytes a row"
+	// indexIdentityCostFormat takes the index's columns and the table's name.
+	indexIdentityCostFormat = "a brief exclusive lock, and the old values of the index's columns in the WAL of each delete, and of each update that changes one. " +
+		"PostgreSQL rejects the table's updates after a migration or a schema tool drops this index or one of its columns (%s), even to replace it. " +
+		"Let such a migration also run ALTER TABLE %s REPLICA IDENTITY DEFAULT, and then repeat the set-up. Until then those columns stay NOT NULL, and unique together"
 	conflictCost = ". The index can also fail concurrent INSERT ... ON CONFLICT statements for one new row, " +
 		"and an update of its columns waits for the transactions that reference the row, which can deadlock"
 	subscriptionCost = ". The table's subscription stops unless the publisher's replica identity has every column of this one, which under FULL means those of the primary key"
@@ -32,7 +33,16 @@ type OtherPublication struct {
 	// Columns is nil without a column list.
 	Columns             []string
 	HasGeneratedColumns bool
+	// IsOfShard is set for that of another shard of the fleet, which has the same mappings and no other subscriber.
+	IsOfShard bool
 }
+
+// listForeignPublications returns the other publications whose subscribers may depend on the present identity.
+func (s *Setup) listForeignPublications() []OtherPublication {
+	return slices.DeleteFunc(slices.Clone(s.OtherPublications), func(other OtherPublication) bool { return other.IsOfShard })
+}
+
+func (s *Setup) hasForeignPublication() bool { return len(s.listForeignPublications()) > 0 }
 
 // ListIdentityColumns returns the columns whose old values the family of settings needs in a decoded change.
 func ListIdentityColumns(settings *config.PostgresTable) []string {
@@ -95,7 +105,7 @@ func (f *Family) checkIdentity(problems *Problems, member *Member, setup *Setup,
 		problems.Require(false, "", "%s: add a primary key to %s, without which each new partition would reject updates", description, f.TableName)
 		return
 	}
-	if len(setup.OtherPublications) > 0 {
+	if setup.hasForeignPublication() {
 		// A subscriber, and a publication's row filter, need every column that the identity has now.
 		required = mergeNames(required, identity)
 	}
@@ -106,7 +116,7 @@ func (f *Family) checkIdentity(problems *Problems, member *Member, setup *Setup,
 	}
 	if harm := f.Table.describeIndexHarm(member, index, setup); harm != "" {
 		var full Problems
-		if f.Table.addFullIdentity(&full, member, setup, description+", and an index on those "+harm, len(setup.OtherPublications) > 0); full.HasStatements() {
+		if f.Table.addFullIdentity(&full, member, setup, description+", and an index on those "+harm, setup.hasForeignPublication()); full.HasStatements() {
 			problems.Add(full...)
 			return
 		}
@@ -159,7 +169,7 @@ func (t *Table) AdviseOwnIdentity(problems *Problems, setup *Setup) {
 		}
 		description := fmt.Sprintf("the replica identity of %s is the index %s, so PostgreSQL would reject updates after a migration that drops or replaces that", member.GetQualifiedName(), identity.Name)
 		index := t.findIdentityIndex(&member, setup.IdentityColumns)
-		if index == nil || member.addsConflicts(index) || len(setup.OtherPublications) > 0 || setup.IsSubscriber {
+		if index == nil || member.addsConflicts(index) || setup.hasForeignPublication() || setup.IsSubscriber {
 			problems.AddNote("%s: let that migration set the identity again", description)
 			continue
 		}
@@ -224,7 +234,7 @@ func addIndexIdentity(problems *Problems, member *Member, setup *Setup, index *I
 		})
 	}
 	if !index.IsPrimary {
-		identity, cost = "USING INDEX "+indexName, indexIdentityCost
+		identity, cost = "USING INDEX "+indexName, fmt.Sprintf(indexIdentityCostFormat, QuoteIdentifiers(index.Columns), name)
 	}
 	if member.addsConflicts(index) {
 		cost += conflictCost
@@ -234,7 +244,7 @@ func addIndexIdentity(problems *Problems, member *Member, setup *Setup, index *I
 	}
 	problems.Add(Problem{
 		Description: description, Cost: cost + setup.describeSubscriberCost(),
-		Statement: "ALTER TABLE " + name + " REPLICA IDENTITY " + identity, IsManual: len(setup.OtherPublications) > 0 || setup.IsSubscriber || member.addsConflicts(index),
+		Statement: "ALTER TABLE " + name + " REPLICA IDENTITY " + identity, IsManual: setup.hasForeignPublication() || setup.IsSubscriber || member.addsConflicts(index),
 	})
 }
 
@@ -267,10 +277,10 @@ func (t *Table) addFullIdentity(problems *Problems, member *Member, setup *Setup
 
 // describeSubscriberCost returns a sentence that follows another cost, or nothing.
 func (s *Setup) describeSubscriberCost() string {
-	if len(s.OtherPublications) == 0 {
+	if !s.hasForeignPublication() {
 		return ""
 	}
-	names := joinFormatted(s.OtherPublications, ", ", func(_ int, other OtherPublication) string { return other.Name })
+	names := joinFormatted(s.listForeignPublications(), ", ", func(_ int, other OtherPublication) string { return other.Name })
 	return ". The subscribers of publication " + names + " keep the old values that they get now, and get the further ones. " +
 		"Check first that none takes the replica identity for a row's primary key"
 }

@@ -88,7 +88,8 @@ type Member struct {
 
 // Index is a unique index on columns that holds for all rows, also within a statement.
 type Index struct {
-	ID                    uint32
+	// ID is that of the index's constraint if it has one, and otherwise RelationID.
+	ID, RelationID        uint32
 	Name                  string
 	IsPrimary, IsIdentity bool
 	Columns               []string
