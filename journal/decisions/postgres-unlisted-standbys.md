@@ -35,3 +35,22 @@ None of these was built.
 - A former primary without a record, as after `create-log`, needs a withdrawal even if it replies.
 - The record of a slot never ends without a withdrawal, even if a host later uses that slot.
 - A step back of the origin's clock prolongs a withdrawal by as much, of which the status warns.
+
+## A host's reply accounts for a sender
+
+The fourth rule above let a silent or cascading host [hide a standby of its name](../defects/postgres/postgres-host-hid-an-unlisted-standby.md). These replace it.
+
+| Rule | Why |
+| --- | --- |
+| A host that does not reply as a streaming standby accounts for no new sender. | Its stored name says nothing about who has connected. |
+| If as many hosts report an address of the primary as it has senders that could be theirs, those connections are confirmed for the session. | A receiver connects once, so that stays true while the host is silent, and a withdrawal needs no second command. |
+| A host with an unknown upstream address accounts for a sender only while it replies, and not under a default name. | If it cascades from the sender's standby, it stalls or shows a later timeline at that one's promotion. If it stops or moves first, the sender is recorded. |
+
+PostgreSQL shows no value of a connection at both of its ends: the receiver lacks its own port and reply time, and the sender lacks its send time. So a proxy and a standby of the same name look alike.
+
+| Option, none built | Why not |
+| --- | --- |
+| An unknown address accounts for nothing | Each failover would need a command behind a proxy, a service address or a replication network, which release 5d96ac2b supported. |
+| Match the ages of sender and receiver | It needs a tolerance for the drift of two clocks over a connection's life, and was broken before. |
+| Ask the upstream address for its identity | It sends the origin's password to an address outside the config, which is often unreachable. |
+| Never remove a record | Adding a standby, or rewinding one, would make the next switchover need a command. |

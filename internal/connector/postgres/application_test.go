@@ -103,6 +103,31 @@ func TestSetUpNamesTheMigrationsThatDropItsIdentityIndex(t *testing.T) {
 	f.start(offerTable).expectValue("offer:1:1", "12")
 }
 
+func TestStoredColumnThatIsAddedUnderAFullIdentityRejectsNoUpdate(t *testing.T) {
+	const omission = "ALTER PUBLICATION lodestar SET (publish_generated_columns = none)"
+	f := newFleetAtLeast(t, 18, variantsSchema)
+	f.config.Tables = []config.PostgresTable{variantsList}
+	f.applyAllStatements()
+	f.execute("ALTER TABLE variant ADD doubled int GENERATED ALWAYS AS (price * 2) STORED; UPDATE variant SET price = 2")
+
+	// An earlier set-up has left this publication.
+	f.execute(omission)
+	f.applyAllStatements()
+	f.execute("UPDATE variant SET price = 3")
+	f.execute(omission + "; ALTER TABLE variant DROP doubled")
+	if output := f.applyAllStatements(); !strings.Contains(output, "a migration that adds a stored generated column") {
+		t.Errorf("the set-up printed %s, expected a note on stored generated columns", output)
+	}
+	f.expectQueryResult("SELECT pubgencols FROM pg_publication", "n")
+}
+
+func TestListsOfOneParentColumnShareAnIndex(t *testing.T) {
+	f := newFleet(t, "CREATE TABLE offers (id int PRIMARY KEY, product int NOT NULL, seller int NOT NULL)")
+	f.config.Tables = []config.PostgresTable{{Keys: "offers:<product>", Table: "offers", List: "offer:<id>"}, {Keys: "sellers:<product>", Table: "offers", List: "seller:<seller>"}}
+	f.applyAllStatements()
+	f.expectQueryResult("SELECT count(*) FROM pg_index WHERE indrelid = 'offers'::regclass AND NOT indisunique", "1")
+}
+
 func TestSetUpUndoesItsChangesOnceATableIsUnmapped(t *testing.T) {
 	const partitioned = `; CREATE TABLE bids (LIKE offers, PRIMARY KEY (id, product), UNIQUE (product, seller)) PARTITION BY LIST (product); CREATE TABLE other_bids PARTITION OF bids DEFAULT;
 		CREATE TABLE shared (LIKE offers INCLUDING ALL)`

@@ -175,6 +175,7 @@ func checkFamily(ctx context.Context, settings *config.Postgres, catalog *catalo
 	if tableProblems.HasStatements() {
 		table.AdviseGeneratedColumns(problems, &setup, readColumns)
 		table.AdviseOwnIdentity(problems, &setup)
+		table.AdviseFullIdentity(problems, &setup)
 	}
 	return nil
 }

@@ -12,11 +12,7 @@
 
 **Tests.** `TestDeadFormerPrimaryHidesNoUnlistedStandby`, `TestSilentHostWithoutANameAccountsForASenderOnlyWhileItIsAwaited`, `TestStatusReportsAStandbyThatHasTheNameOfAStoppedHost`.
 
-## Still open
-
-A host hides a standby of its last name, and a former primary one idle slot. If a silent host accounted for no sender, each standby that lost its link to the origin and then reconnected to the primary would need a withdrawal.
-If a former primary accounted for no slot, the one that Patroni creates for it could stop reads after a restart of the origin.
-`hasHostForEachSender` also stays, although it removes records: without it, each standby that streamed before its listing would make a later switchover need a command.
+[A later fix](postgres-host-hid-an-unlisted-standby.md) replaced these rules, since a host still hid a standby of its last name, and a former primary one idle slot. The table shows the state before it.
 
 ## Tests that the count of senders had weakened or deleted
 

@@ -25,7 +25,12 @@ A second model tester found these on real processes.
 
 - **The last of those remains on version 18**, where its test is an expected failure, and for a table with a generated column. There `FULL` fails all updates after a virtual column is added, and the application's index after any replacement of its constraint.
   Both were judged more frequent, without a measurement. An own index on only the key's columns would survive all three, but keeps enforcing a dropped constraint, and adds races to `ON CONFLICT ON CONSTRAINT`. The table below has both.
-- **With shards in one database, the set-up leaves the application's index as the identity**, because it takes the other shards' publications for foreign ones. Untried: leaving those out.
+  The set-up names the index's columns and the statement that such a migration needs, before it changes anything. Test: `TestSetUpNamesTheMigrationsThatDropItsIdentityIndex`.
+
+## Shards
+
+With shards in one database, the set-up left the application's index as the identity, because it took the other shards' publications for foreign ones.
+They now count only for the columns that they omit. Test: `TestSetUpOfShardsReplacesTheApplicationsIdentityIndex`.
 
 ## No identity is harmless on version 18
 

@@ -28,21 +28,55 @@ func (t *Table) requireGeneratedColumns(problems *Problems, setup *Setup) {
 		problems.Add(Problem{
 			Description: "publication " + setup.Publication + " omits generated columns",
 			Cost:        "the stream carries those of all its tables, and a running fleet discards its entries once",
-			Statement:   "ALTER PUBLICATION " + QuoteIdentifier(setup.Publication) + " SET (publish_generated_columns = stored)",
+			Statement:   setup.buildGeneratedColumnsStatement(),
 		})
 	}
 }
 
 // AdviseGeneratedColumns adds an advisory problem if a column with one of names is generated, and could be published.
 func (t *Table) AdviseGeneratedColumns(problems *Problems, setup *Setup, names []string) {
-	var advice Problems
 	if slices.ContainsFunc(t.Columns, func(c Column) bool { return c.Generation == generationStored && slices.Contains(names, c.Name) }) {
-		t.requireGeneratedColumns(&advice, setup)
+		t.recommendGeneratedColumns(problems, setup)
 	}
+}
+
+// recommendGeneratedColumns is requireGeneratedColumns with an advisory problem.
+func (t *Table) recommendGeneratedColumns(problems *Problems, setup *Setup) {
+	var advice Problems
+	t.requireGeneratedColumns(&advice, setup)
 	for _, problem := range advice {
 		if !slices.Contains(*problems, problem) {
 			problem.IsAdvisory = true
 			problems.Add(problem)
 		}
 	}
+}
+
+// AdviseFullIdentity adds advisory problems if a generated column makes PostgreSQL reject the table's updates under
+// REPLICA IDENTITY FULL, or would once it is added. problems has those of the table's families, which may set that identity.
+func (t *Table) AdviseFullIdentity(problems *Problems, setup *Setup) {
+	isFull := func(member Member) bool {
+		statement := member.buildFullIdentityStatement()
+		return member.Kind == kindOrdinary && (member.HasFullIdentity || slices.ContainsFunc(*problems, func(problem Problem) bool { return problem.Statement == statement }))
+	}
+	if !t.CanPublishGenerated || !slices.ContainsFunc(t.Members, isFull) {
+		return
+	}
+	name := t.FindMember(t.ID).GetQualifiedName()
+	if t.hasVirtualColumn() {
+		problems.AddNote("%s has a virtual generated column and REPLICA IDENTITY FULL, so PostgreSQL rejects its updates while it is published: drop the column or change the identity", name)
+	}
+	stored := t.listNames(func(c *Column) bool { return c.Generation == generationStored })
+	switch {
+	case t.publishesGenerated():
+	case t.Publication == nil || len(stored) > 0:
+		t.recommendGeneratedColumns(problems, setup)
+	default: // A change of the publication would discard the entries of every family.
+		problems.AddNote("%s has or gets REPLICA IDENTITY FULL, so PostgreSQL would reject its updates after a migration that adds a stored generated column: first run %s",
+			name, setup.buildGeneratedColumnsStatement())
+	}
+}
+
+func (s *Setup) buildGeneratedColumnsStatement() string {
+	return "ALTER PUBLICATION " + QuoteIdentifier(s.Publication) + " SET (publish_generated_columns = stored)"
 }

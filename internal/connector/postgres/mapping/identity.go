@@ -19,7 +19,8 @@ const (
 	// indexIdentityCostFormat takes the index's columns and the table's name.
 	indexIdentityCostFormat = "a brief exclusive lock, and the old values of the index's columns in the WAL of each delete, and of each update that changes one. " +
 		"PostgreSQL rejects the table's updates after a migration or a schema tool drops this index or one of its columns (%s), even to replace it. " +
-		"Let such a migration also run ALTER TABLE %s REPLICA IDENTITY DEFAULT, and then repeat the set-up. Until then those columns stay NOT NULL, and unique together"
+		"Let such a migration also run ALTER TABLE %s REPLICA IDENTITY DEFAULT, and then repeat the set-up. Until then those columns stay NOT NULL, and unique together, also once the fleet is removed. " +
+		"PostgreSQL also rejects the updates if a publication gets a column list without them"
 	conflictCost = ". The index can also fail concurrent INSERT ... ON CONFLICT statements for one new row, " +
 		"and an update of its columns waits for the transactions that reference the row, which can deadlock"
 	subscriptionCost = ". The table's subscription stops unless the publisher's replica identity has every column of this one, which under FULL means those of the primary key"
@@ -271,8 +272,12 @@ func (t *Table) addFullIdentity(problems *Problems, member *Member, setup *Setup
 	}
 	problems.Add(Problem{
 		Description: description, Cost: cost + setup.describeSubscriberCost(),
-		Statement: "ALTER TABLE " + member.GetQualifiedName() + " REPLICA IDENTITY FULL", IsManual: isManual,
+		Statement: member.buildFullIdentityStatement(), IsManual: isManual,
 	})
+}
+
+func (m *Member) buildFullIdentityStatement() string {
+	return "ALTER TABLE " + m.GetQualifiedName() + " REPLICA IDENTITY FULL"
 }
 
 // describeSubscriberCost returns a sentence that follows another cost, or nothing.

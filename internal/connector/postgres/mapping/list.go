@@ -85,7 +85,7 @@ func (f *Family) checkListIndex(problems *Problems) {
 		return
 	}
 	columns := QuoteIdentifiers(f.template.Columns)
-	problem := Problem{Description: fmt.Sprintf("%s has no B-tree index that starts with (%s) in the columns' own collations, which list %q needs", f.TableName, columns, f.Settings.Keys)}
+	problem := Problem{Description: fmt.Sprintf("%s has no B-tree index that starts with (%s) in the columns' own collations, which a list of that key needs", f.TableName, columns)}
 	if f.Table.FindMember(f.Table.ID).Kind == kindOrdinary { // PostgreSQL builds no partitioned index concurrently.
 		problem.Statement, problem.Cost, problem.IsConcurrent = fmt.Sprintf("CREATE INDEX CONCURRENTLY ON %s (%s)", f.TableName, columns), listIndexCost, true
 	}
