@@ -42,7 +42,7 @@ func TestCascadingHostIsNotTakenForAnUnlistedStandbyOfADefaultName(t *testing.T)
 	f := startFleet(t, productsSchema, priceTable)
 	host, unlisted := f.startHostBehindSameNameStandby()
 	if _, err := ClassifyStandbys(t.Context(), f.config); !strings.Contains(fmt.Sprint(err), expected) {
-		t.Errorf("ClassifyStandbys = %v, expected %s", err, expected)
+		t.Fatalf("ClassifyStandbys = %v, expected %s", err, expected)
 	}
 	f.waitForStandbyWarning(expected)
 	f.waitUntilUnlisted(defaultStandbyName, 1)
