@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"runtime/debug"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -59,8 +58,7 @@ func (c *originCommand) runOrigin(ctx context.Context, participant *provision.Or
 		return err
 	}
 	fleet := process.Fleet
-	// Pebble keeps its memory off the heap, which is so small that it would be collected 17 times a second.
-	debug.SetGCPercent(400)
+	defer limitOriginHeap(process.Logger)()
 	settings := fleet.Origin
 	var lockID uint64
 	// Opening the store reports a directory that is in use or unusable.

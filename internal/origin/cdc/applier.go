@@ -46,16 +46,16 @@ type applier struct {
 	// unobservedBytes is the size of those that arrived after the last snapshot.
 	unobservedBytes int
 	backlog         backlog
-	// hasMarker is set once a marker is applied. Only then does backlog have all that an earlier stream began.
-	hasMarker bool
-	batch     commitBatch
+	// isResuming is set until backlog has all that an earlier stream began. It cannot advance before, because it is last in, first out.
+	isResuming bool
+	batch      commitBatch
 	// snapshotDueAt is valid while there are pending transactions.
 	snapshotDueAt time.Time
 }
 
 // run applies transactions until ctx ends or the stream must.
 func (a *applier) run(ctx context.Context) error {
-	a.anchor = a.history.savedCursor.Anchor
+	a.resumeCursor()
 	defer a.dropUnsaved()
 	for keepaliveDueAt := a.scheduler.Now().Add(KeepaliveInterval); ctx.Err() == nil; {
 		idleTime, err := a.runStep()
@@ -77,6 +77,8 @@ func (a *applier) run(ctx context.Context) error {
 	return nil
 }
 
+func (a *applier) resumeCursor() { a.anchor, a.isResuming = a.history.savedCursor.Anchor, true }
+
 // runStep handles all that is queued, and then one batch of the backlog, so that neither starves the other.
 // It returns for how long the backlog needs no other step.
 func (a *applier) runStep() (idleTime time.Duration, _ error) {
@@ -93,7 +95,7 @@ func (a *applier) runStep() (idleTime time.Duration, _ error) {
 			return 0, err
 		}
 	}
-	if err := a.commands.runCommand(a); err != nil || !a.hasMarker || len(a.backlog) == 0 {
+	if err := a.commands.runCommand(a); err != nil || a.isResuming || len(a.backlog) == 0 {
 		return task.Forever, err
 	}
 	if !a.server.hasLogRoom(a.limits.Load().BacklogWindowBytes) {
@@ -203,7 +205,7 @@ func (a *applier) applyThroughMarker(m *marker, t *Transaction) error {
 	if err := a.renewAbsentKeys(t, m); err != nil {
 		return err
 	}
-	a.anchor, a.anchorEnd, a.hasMarker = t.position, t.EndSequence, true
+	a.anchor, a.anchorEnd = t.position, t.EndSequence
 	return nil
 }
 

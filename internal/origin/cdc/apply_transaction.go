@@ -27,6 +27,8 @@ func (a *applier) applyVisible(seen Snapshot) error {
 		}
 	}
 	a.pending = slices.DeleteFunc(a.pending, func(t *Transaction) bool { return t.stage != stagePending })
+	// No transaction of an earlier backlog follows the anchor, and each of them is visible.
+	a.isResuming = a.isResuming && a.received < a.anchor.Sequence
 	return a.spillInvisible()
 }
 

@@ -58,7 +58,7 @@ func (a *applier) addToBacklog(t *Transaction, aborted abortedSet) error {
 	if err := a.commitChanges(); err != nil {
 		return err
 	}
-	large, err := newLargeTransaction(a.history, t, aborted)
+	large, err := newLargeTransaction(a.history, t, aborted, len(a.backlog))
 	if err != nil {
 		return err
 	}
@@ -78,31 +78,31 @@ func (a *applier) addToBacklog(t *Transaction, aborted abortedSet) error {
 	return err
 }
 
-func (a *applier) isBacklogFull() bool { return a.hasMarker && len(a.backlog) > maxBacklogTransactions }
+func (a *applier) isBacklogFull() bool {
+	return !a.isResuming && len(a.backlog) > maxBacklogTransactions
+}
 
 // advanceBacklog commits one batch of the last transaction's changes.
 func (a *applier) advanceBacklog() error {
 	last := len(a.backlog) - 1
-	t := a.backlog[last]
-	for range a.limits.Load().BacklogStepChanges {
-		change, err := t.takeChange()
-		if err != nil {
-			return err
+	t, remainingCount := a.backlog[last], a.limits.Load().BacklogStepChanges
+	isComplete, err := t.takeChanges(func(change origin.Write) error {
+		err := a.addUnlessSuperseded(t, change, a.backlog[:last])
+		if remainingCount--; err == nil && (remainingCount <= 0 || a.batch.isFull()) {
+			return errScanStopped
 		}
-		if change.Key == nil {
-			t.release()
-			a.backlog = slices.Delete(a.backlog, last, last+1)
-			a.session.markers.requestMarker()
-			return a.saveBatch()
-		}
-		if err := a.addUnlessSuperseded(t, change, a.backlog[:last]); err != nil {
-			return err
-		}
-		if a.batch.isFull() {
-			break
-		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
-	return a.commitChanges()
+	if !isComplete {
+		return a.commitChanges()
+	}
+	t.release()
+	a.backlog = slices.Delete(a.backlog, last, last+1)
+	a.session.markers.requestMarker()
+	return a.saveBatch()
 }
 
 // prioritizeMarkerKeys calls prioritizeKeys for as many keys of m as fit in maxPrioritizeDuration, and defers the others.
@@ -113,7 +113,7 @@ func (a *applier) prioritizeMarkerKeys(m *marker) error {
 	m.deferredKeys = map[string]bool{}
 	deadline := a.scheduler.Now().Add(maxPrioritizeDuration)
 	for index, key := range m.keys {
-		if !a.backlog.hasFamily(string(keyspace.GetFamily(key))) {
+		if key == nil || !a.backlog.hasFamily(string(keyspace.GetFamily(key))) {
 			continue
 		}
 		if a.scheduler.Now().After(deadline) {

@@ -26,8 +26,10 @@ func (s *session) awaitProgress(keys ...[]byte) (markerProgress, error) {
 	startedAt := s.scheduler.Now()
 	hasTimeLeft := func() bool { return s.scheduler.Now().Sub(startedAt) < s.limits.Load().raiseTimeout(EvidenceTimeout) }
 	for hasTimeLeft() {
-		requestedAt, m := s.scheduler.Now(), s.markers.requestMarker(keys...)
+		requestedAt := s.scheduler.Now()
+		m, firstIndex := s.markers.requestMarkerForKeys(keys)
 		if err := s.awaitMarker(m); err != nil {
+			s.markers.withdrawKeys(m, firstIndex, len(keys))
 			if s.scheduler.Now().Sub(requestedAt) >= EvidenceTimeout && hasTimeLeft() {
 				continue
 			}

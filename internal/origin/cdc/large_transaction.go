@@ -2,7 +2,6 @@ package cdc
 
 import (
 	"errors"
-	"iter"
 	"slices"
 	"time"
 
@@ -22,42 +21,39 @@ type largeTransaction struct {
 	addedAt time.Time
 	// firstIndex is past the records of every earlier change of its keys, and at or before those of its own and later ones.
 	firstIndex keyspace.Index
-	// supersededHashes marks the keys that may have such a record. It is nil if an earlier stream began the transaction.
+	// supersededHashes marks the keys that may have such a record. If it is nil, as when an earlier stream began the transaction, each may.
 	supersededHashes *[supersededSlotCount]bool
-
-	nextChange func() (origin.Write, error, bool)
-	stopScan   func()
+	// lastKey is that of the last change that takeChanges has visited. An open iterator would pin the memory and files of other transactions.
+	lastKey []byte
 }
 
-// newLargeTransaction is called once the store has every earlier change.
-func newLargeTransaction(h *History, t *Transaction, aborted abortedSet) (*largeTransaction, error) {
+// newLargeTransaction is called once the store has every earlier change. backlogIndex is the index of t in the backlog.
+func newLargeTransaction(h *History, t *Transaction, aborted abortedSet, backlogIndex int) (*largeTransaction, error) {
 	if err := t.spillAll(); err != nil {
 		return nil, err
 	}
 	large := &largeTransaction{Transaction: t, aborted: aborted, addedAt: h.scheduler.Now(), firstIndex: h.savedCursor.getFirstIndex(t.position)}
 	if large.firstIndex == 0 {
-		large.firstIndex, large.supersededHashes = h.store.GetCommitted()+1, new([supersededSlotCount]bool)
+		large.firstIndex = h.store.GetCommitted() + 1
+		// Any number of invisible transactions can enter the backlog together.
+		if backlogIndex <= maxBacklogTransactions {
+			large.supersededHashes = new([supersededSlotCount]bool)
+		}
 	}
-	large.nextChange, large.stopScan = iter.Pull2(large.scanSpilled)
 	return large, nil
 }
 
-func (t *largeTransaction) scanSpilled(yield func(origin.Write, error) bool) {
-	err := t.spilled.scanChanges(0, keyspace.SlotCount-1, t.aborted.hasChange, func(change *taggedChange) error {
-		if !yield(change.cloneWrite(), nil) {
-			return errScanStopped
-		}
-		return nil
+// takeChanges visits the last state of each next key, until visit returns errScanStopped. It reports whether no key was left for that.
+func (t *largeTransaction) takeChanges(visit func(origin.Write) error) (isComplete bool, _ error) {
+	err := t.spilled.scanChangesAfter(t.lastKey, t.aborted.hasChange, func(change *taggedChange) error {
+		write := change.cloneWrite()
+		t.lastKey = write.Key
+		return visit(write)
 	})
-	if err != nil && !errors.Is(err, errScanStopped) {
-		yield(origin.Write{}, err)
+	if errors.Is(err, errScanStopped) {
+		return false, nil
 	}
-}
-
-// takeChange returns the last state of the next key, or a nil Key after the last.
-func (t *largeTransaction) takeChange() (origin.Write, error) {
-	change, err, _ := t.nextChange()
-	return change, err
+	return err == nil, err
 }
 
 // findChange returns the last state of key, or a nil Key if the transaction did not change it.
@@ -78,9 +74,4 @@ func (t *largeTransaction) markSuperseded(key []byte) {
 
 func (t *largeTransaction) mayBeSuperseded(key []byte) bool {
 	return t.supersededHashes == nil || t.supersededHashes[keyspace.HashKey(key)%supersededSlotCount]
-}
-
-func (t *largeTransaction) release() {
-	t.stopScan()
-	t.Transaction.release()
 }

@@ -33,8 +33,11 @@ type marker struct {
 	committed, applied chan struct{}
 	seen               Snapshot
 	progress           markerProgress
-	// progress covers keys even if their families lag.
-	keys [][]byte
+	// progress covers keys even if their families lag. A withdrawn key is nil, or among the first trimmedCount, which keys no longer has.
+	keys         [][]byte
+	trimmedCount int
+	// isReceived is set once keys belongs to the applier.
+	isReceived bool
 	// deferredKeys is set with progress, and holds the exceptions.
 	deferredKeys map[string]bool
 }
@@ -69,12 +72,38 @@ func newMarkerQueue(scheduler task.Scheduler) *markerQueue {
 }
 
 // requestMarker returns a marker whose transaction starts after the call.
-func (q *markerQueue) requestMarker(keys ...[]byte) *marker {
+func (q *markerQueue) requestMarker() *marker {
+	m, _ := q.requestMarkerForKeys(nil)
+	return m
+}
+
+// requestMarkerForKeys is requestMarker that adds keys to the marker, from firstIndex on.
+func (q *markerQueue) requestMarkerForKeys(keys [][]byte) (m *marker, firstIndex int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.demand.Notify()
-	q.next.keys = append(q.next.keys, keys...)
-	return q.next
+	m = q.next
+	firstIndex = m.trimmedCount + len(m.keys)
+	m.keys = append(m.keys, keys...)
+	return m, firstIndex
+}
+
+// withdrawKeys frees the keyCount keys of a request that no longer waits for m. A stream that is behind may take hours to reach m.
+func (q *markerQueue) withdrawKeys(m *marker, firstIndex, keyCount int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if m.isReceived {
+		return
+	}
+	for index := max(firstIndex, m.trimmedCount); index < firstIndex+keyCount; index++ {
+		m.keys[index-m.trimmedCount] = nil
+	}
+	for len(m.keys) > 0 && m.keys[0] == nil {
+		m.keys, m.trimmedCount = m.keys[1:], m.trimmedCount+1
+	}
+	if len(m.keys) == 0 {
+		m.keys = nil
+	}
 }
 
 // getInterval returns the least time between the last marker and the next.
@@ -117,7 +146,7 @@ func (q *markerQueue) takeReceived(id uint64) (*marker, error) {
 	if id != taken.id {
 		return nil, fmt.Errorf("%w: the stream has marker %d, expected %d", ErrDiscontinuous, id, taken.id)
 	}
-	q.outstanding = q.outstanding[1:]
+	q.outstanding, taken.isReceived = q.outstanding[1:], true
 	return taken, nil
 }
 

@@ -3,6 +3,8 @@ package cdc
 import (
 	"cmp"
 	"errors"
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -133,6 +135,28 @@ func TestMarkersContinueOnlyWhileTheServerIsBehind(t *testing.T) {
 		markers.receivedID.Store(1)
 		if markers.takeNext() != nil {
 			t.Fatal("takeNext returned a marker, expected none while the applier is behind")
+		}
+	})
+}
+
+func TestTimedOutRequestsLeaveNoKeysInMarkers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTestSession(t, new(stubSession))
+		var requests sync.WaitGroup
+		for index := range 100 {
+			requests.Go(func() { _, _ = s.awaitProgress([]byte("body:1"), []byte("body:2")) })
+			if time.Sleep(EvidenceTimeout / 10); index == 20 {
+				s.markers.takeNext()
+			}
+		}
+		synctest.Wait()
+		// The last 9 requests still wait.
+		if keys := s.markers.next.keys; len(keys) != 2*9 || slices.ContainsFunc(keys, func(key []byte) bool { return key == nil }) {
+			t.Errorf("the next marker has the keys %q, expected those of 9 requests", keys)
+		}
+		requests.Wait()
+		if keyCount := len(s.markers.next.keys) + len(s.markers.outstanding[0].keys); keyCount != 0 {
+			t.Errorf("the markers have %d keys after the last request, expected 0", keyCount)
 		}
 	})
 }

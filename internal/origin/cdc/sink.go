@@ -21,6 +21,8 @@ type Sink struct {
 	// resumed is the cursor at the start of the stream, until the stream has repeated its anchor.
 	resumed Cursor
 	open    []*Transaction
+	// lastSpill, unless nil, is closed once the changes of the last spillTransaction have left memory.
+	lastSpill <-chan struct{}
 }
 
 // BeginTransaction returns a transaction that stays open until Commit, Abort or the end of the stream.
@@ -49,9 +51,17 @@ func (s *Sink) Suspend(t *Transaction) error {
 		byteCount += open.byteCount
 	}
 	if byteCount > MaxQueuedBytes && t.byteCount > 0 && t.batch == nil {
-		t.spillChanges()
+		s.spillTransaction(t)
 	}
 	return t.spillErr
+}
+
+// spillTransaction starts to move the changes of t to disk. It waits for the previous call's, so a slow disk holds back the stream.
+func (s *Sink) spillTransaction(t *Transaction) {
+	if s.lastSpill != nil {
+		s.scheduler.Wait(task.Forever, s.lastSpill)
+	}
+	s.lastSpill = t.spillChanges()
 }
 
 // Abort drops t, which was rolled back or has nothing of interest.

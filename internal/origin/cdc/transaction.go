@@ -9,12 +9,8 @@ import (
 	"example.com/lodestar/internal/task"
 )
 
-const (
-	// changeOverheadBytes estimates the memory of a change besides its key and value.
-	changeOverheadBytes = 160
-	// spillMemTableBytes is small, because many open transactions can have spilled at once.
-	spillMemTableBytes = 4 << 20
-)
+// changeOverheadBytes estimates the memory of a change besides its key and value.
+const changeOverheadBytes = 160
 
 // stage says where a received transaction's changes are.
 type stage int
@@ -80,7 +76,7 @@ func (t *Transaction) AddChange(change origin.Write, subtransactionID Transactio
 	}
 	t.changes = append(t.changes, tagChange(&change, uint64(subtransactionID)))
 	if t.byteCount += len(change.Key) + len(change.Value) + changeOverheadBytes; t.spillBytes != 0 && t.byteCount >= t.spillBytes {
-		t.spillChanges()
+		t.sink.spillTransaction(t)
 	}
 }
 
@@ -117,17 +113,21 @@ func (t *Transaction) getQueuedBytes() int {
 // isLarge reports whether reading the store for each change would delay the next marker.
 func (t *Transaction) isLarge() bool { return len(t.changes) > maxBatchChanges }
 
-// spillChanges starts to move changes to disk, or sets spillErr.
-func (t *Transaction) spillChanges() {
+// spillChanges starts to move changes to disk, and returns a channel that is closed afterwards. Or it sets spillErr, and returns nil.
+func (t *Transaction) spillChanges() <-chan struct{} {
 	if t.spilled == nil && t.spillErr == nil {
-		t.spilled, t.spillErr = t.sink.scratch.openScratch(spillMemTableBytes)
+		t.spilled, t.spillErr = t.sink.scratch.openSharedScratch()
 	}
 	if t.spillErr = cmp.Or(t.spillErr, t.spilling.Wait(t.sink.scheduler)); t.spillErr != nil {
-		return
+		return nil
 	}
-	changes := t.changes
+	changes, done := t.changes, make(chan struct{})
 	t.changes, t.byteCount = nil, 0
-	t.spilling.Go(t.sink.scheduler, func() error { return t.spilled.addChanges(changes) })
+	t.spilling.Go(t.sink.scheduler, func() error {
+		defer close(done)
+		return t.spilled.addChanges(changes)
+	})
+	return done
 }
 
 // spillAll moves the remaining changes to disk.
