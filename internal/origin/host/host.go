@@ -22,6 +22,9 @@ import (
 	"example.com/lodestar/internal/status"
 )
 
+// maxDrainDelay bounds the wait for the flush that precedes a drain, which a stalled disk must not prevent.
+const maxDrainDelay = 2 * time.Second
+
 // Options configure any origin.
 type Options struct {
 	// Options configure the server. Start sets Auditor, CheckDisk, Settings, Epochs, ReplicaStore, StartWallTime and IsInvalidationOnly.
@@ -96,6 +99,17 @@ func Start(env rpc.Env, options Options, store *rowstore.Store, backend origin.O
 		Name: "lodestar_origin_leading_no_op_records", Help: "Records of budget changes that precede the first write.",
 	}, func() float64 { return float64(store.CountLeadingNoOps()) })
 	return h, nil
+}
+
+// BeginDrain first flushes the store, while requests are still answered. Close then has little left to flush while they wait.
+func (h *Host) BeginDrain() {
+	if _, isRealTime := h.env.(*rpc.Loop); !isRealTime {
+		h.Server.BeginDrain()
+		return
+	}
+	beginOnce := sync.OnceFunc(h.Server.BeginDrain)
+	h.env.After(maxDrainDelay, beginOnce)
+	h.env.Go(h.store.FlushMemTables, beginOnce)
 }
 
 // Close waits for an export in progress, records what is sequenced and closes the

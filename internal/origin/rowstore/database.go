@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,11 +28,14 @@ type database struct {
 	// onDiskStall may be nil. Otherwise enableWrites sets healthChecks.
 	onDiskStall  func(vfs.DiskSlowInfo)
 	healthChecks io.Closer
+	// backgroundErrors holds at most one failure of a flush or compaction.
+	backgroundErrors chan error
+	isClosing        atomic.Bool
 }
 
 // openDatabase changes no existing file. isNew is set if checkDirectory has returned ErrNoDatabase.
 func openDatabase(fs vfs.FS, directory string, isNew bool, logger *slog.Logger) (_ *database, err error) {
-	d := &database{fs: fs, directory: directory, path: fs.PathJoin(directory, databaseDirectory), logger: logger}
+	d := &database{fs: fs, directory: directory, path: fs.PathJoin(directory, databaseDirectory), logger: logger, backgroundErrors: make(chan error, 1)}
 	if err := createDirectory(fs, d.path); err != nil {
 		return nil, err
 	}
@@ -61,7 +65,7 @@ func (d *database) removeManifestMarkers() error {
 func (d *database) openPebble(fs vfs.FS, isReadOnly bool) (err error) {
 	options := newPebbleOptions(fs)
 	options.Lock, options.ReadOnly = d.lock, isReadOnly
-	d.DB, err = OpenPebble(d.path, options, d.logger)
+	d.DB, err = openObservedPebble(d.path, options, d.logger, d.recordBackgroundError)
 	return err
 }
 
@@ -87,16 +91,20 @@ func (d *database) enableWrites() (err error) {
 		return err
 	}
 	var fs vfs.FS
-	fs, d.healthChecks = d.addHealthChecks(checksumFS{d.fs, d.checksums, numbers})
+	fs, d.healthChecks = d.addHealthChecks(checksumFS{interruptingFS{d.fs, &d.isClosing}, d.checksums, numbers})
 	if err := d.openPebble(fs, false); err != nil {
 		return err
 	}
+	return d.saveStartKeys()
+}
+
+// saveStartKeys follows each start and the flush of Close, so that both the tables and the WAL have the keys.
+func (d *database) saveStartKeys() error {
 	manifestName, manifestErr := d.readManifestName()
 	settings, err := readValue(d, settingsKey)
 	if err := errors.Join(manifestErr, err); err != nil {
 		return err
 	}
-	// Each start sets the keys, so that both the tables and the WAL have them.
 	return errors.Join(d.Set(startManifestKey, []byte(manifestName), pebble.NoSync), d.saveSettings(settings))
 }
 
@@ -122,6 +130,7 @@ func (d *database) readManifestName() (string, error) {
 }
 
 func (d *database) Close() error {
+	d.isClosing.Store(true)
 	err := d.closePebble()
 	if d.checksums != nil {
 		err = errors.Join(err, d.checksums.close())

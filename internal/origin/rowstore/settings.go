@@ -42,7 +42,7 @@ func (s *Store) LoadSettings() ([]byte, error) {
 // SaveSettings implements origin.SettingsStore. It does not need EnableWrites.
 func (s *Store) SaveSettings(encoded []byte) error {
 	fs, directory := s.pebble.fs, s.pebble.directory
-	if s.isWritable {
+	if s.IsWritable() {
 		if err := s.pebble.saveSettings(encoded); err != nil {
 			return err
 		}

@@ -41,7 +41,7 @@ type Store struct {
 	logger       *slog.Logger
 	inlineLimit  int
 	isCommitting atomic.Bool
-	isWritable   bool
+	isWritable   atomic.Bool
 	isReplicated atomic.Bool
 	// startedWriteCount and endedWriteCount count Pebble's batches.
 	startedWriteCount, endedWriteCount atomic.Uint64
@@ -180,7 +180,7 @@ func Open(fs vfs.FS, directory, kind string, options Options) (*Store, error) {
 
 // EnableWrites implements origin.OutboxStore. After an error, only Close may be called.
 func (s *Store) EnableWrites() error {
-	if s.isWritable {
+	if s.IsWritable() {
 		return nil
 	}
 	err := s.pebble.enableWrites()
@@ -193,7 +193,7 @@ func (s *Store) EnableWrites() error {
 	if err != nil {
 		return fmt.Errorf("open the origin database in %s for writing: %w", s.pebble.directory, err)
 	}
-	s.isWritable = true
+	s.isWritable.Store(true)
 	return nil
 }
 
@@ -204,7 +204,7 @@ func (s *Store) saveFormat(mayHavePendingRows bool) error {
 }
 
 // IsWritable reports whether EnableWrites has succeeded.
-func (s *Store) IsWritable() bool { return s.isWritable }
+func (s *Store) IsWritable() bool { return s.isWritable.Load() }
 
 // GetLogID returns the log that the store is bound to.
 func (s *Store) GetLogID() keyspace.LogID { return s.logID }
@@ -220,8 +220,12 @@ func (s *Store) GetCommitted() keyspace.Index { return s.committed }
 
 // Close closes the database. No other call may be in progress.
 func (s *Store) Close() (err error) {
-	if s.isWritable && len(s.overlay.batches) == 0 && s.checkComplete() == nil {
-		err = s.saveFormat(false)
+	if s.IsWritable() {
+		s.FlushMemTables()
+		err = s.pebble.saveStartKeys()
+	}
+	if s.IsWritable() && len(s.overlay.batches) == 0 && s.checkComplete() == nil {
+		err = errors.Join(err, s.saveFormat(false))
 	}
 	return errors.Join(err, s.pebble.Close())
 }
