@@ -199,3 +199,31 @@ func TestEvidenceForAScanWaitsForTheBacklog(t *testing.T) {
 		t.Fatalf("record count is %d, expected %d", count, pageCount)
 	}
 }
+
+// The first stream leaves two transactions in the backlog, and the next finds more than that can hold before its first marker.
+func TestCatchUpAppliesMoreLargeTransactionsThanTheBacklogHolds(t *testing.T) {
+	const transactionCount = 40
+	f := startFleetWithPausedBacklog(t)
+	f.setSpillBytes(1)
+	conn := f.connect()
+	rewritePages := func(number int) {
+		f.executeOn(conn, fmt.Sprintf("UPDATE pages SET body = '%d' WHERE id >= %[1]d OR id = 1", number))
+	}
+	rewritePages(2)
+	rewritePages(3)
+	f.waitUntilStreamIsCurrent()
+	f.stopOrigin()
+	f.executeOn(conn, "ALTER DATABASE postgres SET default_transaction_read_only = on") // No session starts before the limit is lowered again.
+	for number := 4; number <= transactionCount; number++ {
+		rewritePages(number)
+	}
+	f.startOrigin()
+	f.setSpillBytes(1)
+	f.executeOn(conn, "ALTER DATABASE postgres RESET default_transaction_read_only")
+	f.completeBacklog()
+	f.expectValue("body:1", fmt.Sprint(transactionCount))
+	for id := 2; id <= transactionCount+1; id++ {
+		f.expectValue(fmt.Sprint("body:", id), fmt.Sprint(min(id, transactionCount)))
+	}
+	f.expectGapCount(0)
+}

@@ -48,7 +48,9 @@ type applier struct {
 	backlog         backlog
 	// isResuming is set until backlog has all that an earlier stream began. It cannot advance before, because it is last in, first out.
 	isResuming bool
-	batch      commitBatch
+	// isDroppingSuperseded stops the stream while the backlog shrinks without any record.
+	isDroppingSuperseded bool
+	batch                commitBatch
 	// snapshotDueAt is valid while there are pending transactions.
 	snapshotDueAt time.Time
 }

@@ -79,7 +79,7 @@ func (a *applier) addToBacklog(t *Transaction, aborted abortedSet) error {
 }
 
 func (a *applier) isBacklogFull() bool {
-	return !a.isResuming && len(a.backlog) > maxBacklogTransactions
+	return !a.isResuming && len(a.backlog) > maxBacklogTransactions || a.isDroppingSuperseded
 }
 
 // advanceBacklog commits one batch of the last transaction's changes.
@@ -96,11 +96,13 @@ func (a *applier) advanceBacklog() error {
 	if err != nil {
 		return err
 	}
+	// No family is fresh before the first marker. Until then it is fastest to make room for many transactions, where their keys are the same.
+	a.isDroppingSuperseded = a.session.lastMarker.Load() == nil && (last >= maxBacklogTransactions || a.isDroppingSuperseded && len(a.batch.changes) == 0)
 	if !isComplete {
 		return a.commitChanges()
 	}
 	t.release()
-	a.backlog = slices.Delete(a.backlog, last, last+1)
+	a.backlog, a.isDroppingSuperseded = slices.Delete(a.backlog, last, last+1), a.isDroppingSuperseded && last > 0
 	a.session.markers.requestMarker()
 	return a.saveBatch()
 }
