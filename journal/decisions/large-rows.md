@@ -18,7 +18,7 @@ A review noticed that pgconn buffers each protocol message whole, before any of 
 So a message takes at most about 15 MiB, for 1,600 columns in an old and a new row.
 
 - A skipped column of a change makes a plain invalidation of the families that map it. The row's other families get their values.
-- A row whose key column is skipped is ignored, because no client can name it. The padding of `char(n)` can hide a short key, so that type still causes a gap.
+- A row whose key column is skipped is ignored, because no client can name it. The padding of `char(n)` can hide a short key, so a column that has only spaces after its first 2 KiB [keeps those](../defects/postgres/postgres-padded-key.md).
 - A skipped column of a query's result makes the value too large. 8 MiB allows for texts that are longer than their values, such as `bytea` in hexadecimal.
 - A logical message loses its prefix and content, and an error or notice keeps 2 KiB of each field.
 - Results without a column of a user's table pass whole, because the description of a table with thousands of partitions can be larger.

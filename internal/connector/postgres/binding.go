@@ -127,7 +127,7 @@ func (b *binding) decodeRow(t *transaction, row *protocol.RowMessage, owner *con
 		}
 		return removed, added
 	}
-	isUnchanged := areKnownEqual(b.oldTexts, b.newTexts) || !isKeyRemoved && value == valueOmitted && len(b.GetValueFields()) == 1
+	isUnchanged := value != valueUnconverted && areKnownEqual(b.oldTexts, b.newTexts) || !isKeyRemoved && value == valueOmitted && len(b.GetValueFields()) == 1
 	isUnchanged = isUnchanged && oldMatch == mapping.True && newMatch == mapping.True
 	var write *cdc.Write
 	if t.HasWrites() {
@@ -168,11 +168,10 @@ func (b *binding) dropUnnamedTuples(row *protocol.RowMessage) (_ *protocol.RowMe
 	isNewDropped := false
 	keyFields := b.GetKeyFields()
 	for fieldIndex, tupleIndex := range b.indexes[:len(keyFields)] {
-		isOldSkipped := len(row.OldTuple) > 0 && row.OldTuple[tupleIndex].IsSkipped
-		isNewSkipped := len(row.NewTuple) > 0 && (row.NewTuple[tupleIndex].IsSkipped || isOldSkipped && row.NewTuple[tupleIndex].IsUnchanged)
-		if (isOldSkipped || isNewSkipped) && !keyFields[fieldIndex].IsPadded() {
-			isOldDropped, isNewDropped = isOldDropped || isOldSkipped, isNewDropped || isNewSkipped
-		}
+		field := &keyFields[fieldIndex]
+		isOldSkipped := len(row.OldTuple) > 0 && row.OldTuple[tupleIndex].IsSkippedKey(field)
+		isNewSkipped := len(row.NewTuple) > 0 && (row.NewTuple[tupleIndex].IsSkippedKey(field) || isOldSkipped && row.NewTuple[tupleIndex].IsUnchanged)
+		isOldDropped, isNewDropped = isOldDropped || isOldSkipped, isNewDropped || isNewSkipped
 	}
 	if !isOldDropped && !isNewDropped {
 		return row, false
@@ -217,8 +216,11 @@ func (b *binding) loadTexts(row *protocol.RowMessage) (hasKeys bool, value value
 		if len(row.OldTuple) > 0 {
 			old := &row.OldTuple[tupleIndex]
 			var isConverted bool
-			oldText, isConverted = old.GetText(field)
+			oldText, isConverted = old.GetFieldText(field, isKey)
 			b.oldTexts = append(b.oldTexts, oldText)
+			if isKey && old.IsSkipped {
+				value = valueUnconverted
+			}
 			if isKey && oldText == nil && (!isConverted || old.IsUnchanged || field.IsNotNull || isNullAmbiguous) {
 				hasKeys = false
 			}
@@ -226,13 +228,15 @@ func (b *binding) loadTexts(row *protocol.RowMessage) (hasKeys bool, value value
 		if len(row.NewTuple) == 0 {
 			continue
 		}
-		text, state := getNewText(&row.NewTuple[tupleIndex], field, oldText)
+		text, state := getNewText(&row.NewTuple[tupleIndex], field, isKey, oldText)
 		if text == nil && state == valueKnown && isNullAmbiguous {
 			state = valueUnconverted
 		}
 		b.newTexts = append(b.newTexts, text)
 		hasKeys = hasKeys && (state == valueKnown || !isKey)
-		value = max(value, state)
+		if value = max(value, state); row.NewTuple[tupleIndex].IsSkipped {
+			value = valueUnconverted // A JSON value can hold the key with all of its padding.
+		}
 	}
 	return hasKeys, value
 }
@@ -245,8 +249,8 @@ func appendNullFor(tuple []protocol.TupleColumn, texts [][]byte) [][]byte {
 	return append(texts, nil)
 }
 
-func getNewText(c *protocol.TupleColumn, field *mapping.Field, oldText []byte) ([]byte, valueState) {
-	switch text, isConverted := c.GetText(field); {
+func getNewText(c *protocol.TupleColumn, field *mapping.Field, isKey bool, oldText []byte) ([]byte, valueState) {
+	switch text, isConverted := c.GetFieldText(field, isKey); {
 	case !isConverted:
 		return nil, valueUnconverted
 	case !c.IsUnchanged:

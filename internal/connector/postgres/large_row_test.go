@@ -79,6 +79,33 @@ func TestLargeRowWithALongKeyCausesNoGap(t *testing.T) {
 	}
 }
 
+func TestLargeRowWithAPaddedKeyCausesNoGap(t *testing.T) {
+	t.Parallel()
+	large := fmt.Sprintf("repeat('x', %d)", mapping.MaxRowBytes-1000)
+	for _, identity := range []string{"DEFAULT", "FULL"} {
+		t.Run(identity, func(t *testing.T) {
+			f := startFleet(t, "CREATE TABLE pages (body text, id char(20000) PRIMARY KEY, price int); INSERT INTO pages VALUES ('', 'short', 1); ALTER TABLE pages REPLICA IDENTITY "+identity,
+				config.PostgresTable{Keys: "price:<id>", Table: "pages", ValueColumn: "price"}, config.PostgresTable{Keys: "row:<id>", Table: "pages", Columns: []string{"id", "price"}})
+			f.expectValue("price:short", "1")
+			f.expectValue("price:other", absent)
+			f.execute("INSERT INTO pages VALUES (" + large + ", 'other', 3); UPDATE pages SET price = 2 WHERE id = 'short'")
+			f.expectValue("price:short", "2")
+			f.expectValue("price:other", "3")
+			f.expectValue("row:other", fmt.Sprintf(`{"id":"%-20000s","price":3}`, "other"))
+			// This key starts like a padded one.
+			f.execute("INSERT INTO pages VALUES (" + large + ", rpad('short', 19999) || 'x', 4)")
+			f.expectValue("price:short", "2")
+			f.execute("UPDATE pages SET id = 'renamed', body = " + large + " WHERE id = 'other'")
+			f.expectValue("price:other", absent)
+			f.expectValue("price:renamed", "3")
+			f.execute("DELETE FROM pages WHERE price > 2")
+			f.expectValue("price:renamed", absent)
+			f.expectValue("price:short", "2")
+			f.expectGapCount(0)
+		})
+	}
+}
+
 func TestQueriesPassALargeValueOfEachType(t *testing.T) {
 	var schema string
 	var tables []config.PostgresTable

@@ -15,13 +15,14 @@ func (b *binding) decodeListRow(t *transaction, row *protocol.RowMessage, owner 
 	}
 	oldMatch, newMatch := b.matchTuples(t, row)
 	row, _ = b.dropUnnamedTuples(row)
-	if hasKeys, _ := b.loadTexts(row); !hasKeys {
+	hasKeys, value := b.loadTexts(row)
+	if !hasKeys {
 		addOnce(&t.observations.incompleteIDs, row.RelationID)
 		return left, joined
 	}
 	b.VisitLabels(b.oldTexts, t.observations.addLabel)
 	b.VisitLabels(b.newTexts, t.observations.addLabel)
-	if oldMatch == mapping.True && newMatch == mapping.True && areKnownEqual(b.oldTexts, b.newTexts) {
+	if oldMatch == mapping.True && newMatch == mapping.True && value != valueUnconverted && areKnownEqual(b.oldTexts, b.newTexts) {
 		return left, joined
 	}
 	if len(b.newTexts) > 0 && owner.config.HasForeignShards() {

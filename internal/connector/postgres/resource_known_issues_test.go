@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/testutil"
-
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/connector/postgres/mapping"
 	"example.com/lodestar/internal/origin/cdc"
@@ -49,19 +47,6 @@ func TestQueryLeavesALargeCompressedJSONValueInTheServer(t *testing.T) {
 	var symptom error
 	if byteCount := result.Rows[0][0]; byteCount != nil {
 		symptom = fmt.Errorf("the query returns a value of %s bytes, expected NULL", byteCount)
-	}
-	knownissue.ExpectFailure(t, symptom)
-}
-
-func TestLargeRowWithAPaddedKeyCausesNoGap(t *testing.T) {
-	f := startFleet(t, "CREATE TABLE pages (body text, id char(5000) PRIMARY KEY, price int); INSERT INTO pages VALUES ('', 'short', 1)",
-		config.PostgresTable{Keys: "price:<id>", Table: "pages", ValueColumn: "price"})
-	f.expectValue("price:short", "1")
-	f.execute(fmt.Sprintf("INSERT INTO pages VALUES (repeat('x', %d), 'other', 1); UPDATE pages SET price = 2 WHERE id = 'short'", mapping.MaxRowBytes-1000))
-	f.expectOnlyAGap("price:short", "1", "2")
-	var symptom error
-	if gapCount := testutil.ToFloat64(f.backend.Metrics.Gaps); gapCount > 0 {
-		symptom = fmt.Errorf("the gap count is %v, expected 0", gapCount)
 	}
 	knownissue.ExpectFailure(t, symptom)
 }

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -22,6 +23,8 @@ const (
 	smallColumnBytes = 2 * keyspace.MaxKeyBytes
 	// skippedTupleType stands in a tuple for a column that messageLimiter has skipped. PostgreSQL has no such type.
 	skippedTupleType = 'x'
+	// paddedTupleType stands for one of which it has skipped only trailing spaces, which are no part of a key of type char(n).
+	paddedTupleType = 'p'
 
 	// A message starts with its type and length. XLogData then has its type, two LSNs and a time.
 	headerBytes    = 5
@@ -143,14 +146,49 @@ func (l *messageLimiter) skipBytes(count int) {
 
 // copyColumn copies a length, which is negative for NULL, and so many bytes. It skips both if they are too many.
 func (l *messageLimiter) copyColumn() (isSkipped bool) {
+	count := l.copyColumnIfSmall()
+	l.skipBytes(count)
+	return count > 0
+}
+
+// copyColumnIfSmall is copyColumn that returns the number of bytes to skip, and leaves them in the input.
+func (l *messageLimiter) copyColumnIfSmall() (excessBytes int) {
 	count := max(int(int32(binary.BigEndian.Uint32(l.copyBytes(4)))), 0)
 	if count <= smallColumnBytes || len(l.output)+count <= maxMessageBytes {
 		l.copyBytes(count)
-		return false
+		return 0
 	}
 	l.output = l.output[:len(l.output)-4]
-	l.skipBytes(count)
-	return true
+	return count
+}
+
+// copyTupleColumn is copyColumn that replaces the column's type, which ends the output, if it skips any bytes.
+func (l *messageLimiter) copyTupleColumn() {
+	typeIndex := len(l.output) - 1
+	count := l.copyColumnIfSmall()
+	if count == 0 {
+		return
+	}
+	l.output = binary.BigEndian.AppendUint32(append(l.output[:typeIndex], paddedTupleType), smallColumnBytes)
+	l.copyBytes(smallColumnBytes)
+	if count = l.skipSpaces(count - smallColumnBytes); count > 0 {
+		l.skipBytes(count)
+		l.output = append(l.output[:typeIndex], skippedTupleType)
+	}
+}
+
+// skipSpaces skips the spaces at the start of the next count bytes, and returns how many of those remain.
+func (l *messageLimiter) skipSpaces(count int) int {
+	for count > 0 && l.err == nil {
+		var part []byte
+		part, l.err = l.input.Peek(min(count, l.input.Size()))
+		spaceCount := len(part) - len(bytes.TrimLeft(part, " "))
+		l.skipBytes(spaceCount)
+		if count -= spaceCount; spaceCount < len(part) {
+			break
+		}
+	}
+	return count
 }
 
 func (l *messageLimiter) copyRowDescription() {
@@ -194,8 +232,8 @@ func (l *messageLimiter) copyChangedRow() {
 	l.copyChangeHeader()
 	for l.copyBytes(4); l.err == nil && l.remainingBytes > 0; {
 		for range binary.BigEndian.Uint16(l.copyBytes(3)[1:]) {
-			if columnType := l.copyBytes(1)[0]; (columnType == pglogrepl.TupleDataTypeText || columnType == pglogrepl.TupleDataTypeBinary) && l.copyColumn() {
-				l.output[len(l.output)-1] = skippedTupleType
+			if columnType := l.copyBytes(1)[0]; columnType == pglogrepl.TupleDataTypeText || columnType == pglogrepl.TupleDataTypeBinary {
+				l.copyTupleColumn()
 			}
 		}
 	}

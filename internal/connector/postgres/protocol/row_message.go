@@ -21,6 +21,21 @@ type TupleColumn struct {
 	isBinary bool
 	// IsSkipped is set if messageLimiter has removed the value.
 	IsSkipped bool
+	// prefix, unless nil, is the start of a skipped value, after which that has only spaces.
+	prefix []byte
+}
+
+// IsSkippedKey reports whether c was skipped, and is too long for a key even without the padding of the type of field.
+func (c *TupleColumn) IsSkippedKey(field *mapping.Field) bool {
+	return c.IsSkipped && (c.prefix == nil || !field.IsPadded())
+}
+
+// GetFieldText is GetText, except that a key may lack a part of its padding.
+func (c *TupleColumn) GetFieldText(field *mapping.Field, isKey bool) (text []byte, isConverted bool) {
+	if isKey && c.IsSkipped && !c.IsSkippedKey(field) {
+		return c.prefix, true
+	}
+	return c.GetText(field)
 }
 
 // GetText also returns nil for a skipped value, or a binary one that field cannot convert, and then false.
@@ -97,6 +112,8 @@ func (r *messageReader) appendTuple(tuple []TupleColumn) []TupleColumn {
 			tuple = append(tuple, TupleColumn{IsUnchanged: true})
 		case skippedTupleType:
 			tuple = append(tuple, TupleColumn{IsSkipped: true})
+		case paddedTupleType:
+			tuple = append(tuple, TupleColumn{IsSkipped: true, prefix: r.readBytes(r.readUint32())})
 		default:
 			r.data, r.isMalformed = nil, true
 			return tuple
