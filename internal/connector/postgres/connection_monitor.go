@@ -9,15 +9,22 @@ import (
 	"example.com/lodestar/internal/origin/cdc"
 )
 
+const keepaliveQuery = "SELECT 'keepalive'"
+
 var errConnectionClosed = errors.New("an idle connection of the session was closed")
 
-// sendKeepalive keeps an idle timeout from closing conn, which the caller has for itself. If conn is closed anyway, it ends the
-// session, provided that the next one could log in. The loss would otherwise show only at the next use, when logins may be rejected.
+// sendKeepalive keeps an idle timeout from closing conn, which the caller has for itself.
 func (s *session) sendKeepalive(conn *pgconn.PgConn) {
-	if _, err := queryText(s.ctx, conn, "SELECT 'keepalive'"); err != nil && conn.IsClosed() {
-		if _, loginErr := s.attemptLogin(); loginErr == nil {
-			s.fail(errors.Join(errConnectionClosed, err))
-		}
+	if _, err := queryText(s.ctx, conn, keepaliveQuery); err != nil && conn.IsClosed() {
+		s.handleClosedConnection(err)
+	}
+}
+
+// handleClosedConnection ends the session, provided that the next one could log in.
+// The loss of an idle connection would otherwise show only at its next use, when logins may be rejected.
+func (s *session) handleClosedConnection(cause error) {
+	if _, err := s.attemptLogin(); err == nil {
+		s.fail(errors.Join(errConnectionClosed, cause))
 	}
 }
 

@@ -10,7 +10,8 @@ import (
 )
 
 // SampleKeys implements cdc.KeySampler. It does not check the catalogs, because any key is a valid sample.
-func (r *reader) SampleKeys(family *cdc.Family, rowCount int) (keys [][]byte, _ error) {
+func (r *reader) SampleKeys(family *cdc.Family, rowCount int) (keys [][]byte, err error) {
+	defer r.recoverConnection(&err)
 	if err := r.selectLockTimeout(false); err != nil {
 		return nil, err
 	}

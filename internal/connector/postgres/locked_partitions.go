@@ -20,6 +20,7 @@ type unlockedCondition struct {
 
 // ListUnlockedKeys implements cdc.PartitionedReader. An outdated result only fails a lookup, or refuses a key for longer.
 func (r *reader) ListUnlockedKeys(family *cdc.Family, keys [][]string) (indexes []int, err error) {
+	defer r.recoverConnection(&err)
 	if err := r.selectLockTimeout(true); err != nil {
 		return nil, err
 	}

@@ -28,6 +28,7 @@ const failureRetention = 2 * time.Second
 type reader struct {
 	session *session
 	catalog *catalogReader
+	backend readBackend
 	// hasShortTimeout is set while lock_timeout is minLockTimeout.
 	hasShortTimeout bool
 	// unlockedConditions is keyed by the families' names.
@@ -68,7 +69,8 @@ func (r *reader) selectLockTimeout(isShort bool) error {
 }
 
 // ReadKeys implements cdc.Reader. Its snapshot is nil if no key has a row.
-func (r *reader) ReadKeys(query cdc.KeyQuery, visit func(origin.Write)) (cdc.Snapshot, error) {
+func (r *reader) ReadKeys(query cdc.KeyQuery, visit func(origin.Write)) (_ cdc.Snapshot, err error) {
+	defer r.recoverConnection(&err)
 	if err := r.selectLockTimeout(query.IsRetry); err != nil {
 		return nil, err
 	}
@@ -99,7 +101,8 @@ func (r *reader) ReadKeys(query cdc.KeyQuery, visit func(origin.Write)) (cdc.Sna
 }
 
 // CountPageOverhead implements cdc.Reader.
-func (r *reader) CountPageOverhead(family *cdc.Family, lastKey []string) (int, error) {
+func (r *reader) CountPageOverhead(family *cdc.Family, lastKey []string) (_ int, err error) {
+	defer r.recoverConnection(&err)
 	if err := r.selectLockTimeout(false); err != nil {
 		return 0, err
 	}
@@ -114,7 +117,8 @@ func (r *reader) CountPageOverhead(family *cdc.Family, lastKey []string) (int, e
 }
 
 // ReadPage implements cdc.Reader.
-func (r *reader) ReadPage(query cdc.PageQuery, visit func(origin.Write) bool) ([]string, error) {
+func (r *reader) ReadPage(query cdc.PageQuery, visit func(origin.Write) bool) (_ []string, err error) {
+	defer r.recoverConnection(&err)
 	f := getMapping(query.Family)
 	release, err := r.session.reserveLocks(r.session.ctx, f, f.LockCounts.Table)
 	if err != nil {
@@ -140,4 +144,8 @@ func (r *reader) ReadPage(query cdc.PageQuery, visit func(origin.Write) bool) ([
 }
 
 // SendKeepalive implements cdc.Reader.
-func (r *reader) SendKeepalive() { r.session.sendKeepalive(r.catalog.conn) }
+func (r *reader) SendKeepalive() {
+	if _, err := queryText(r.session.ctx, r.catalog.conn, keepaliveQuery); err != nil && r.catalog.conn.IsClosed() && r.replaceConnection() != nil {
+		r.session.handleClosedConnection(err)
+	}
+}

@@ -254,20 +254,23 @@ func (s *session) Resume() error {
 func (s *session) openConnections() (err error) {
 	s.watcher = &catalogWatcher{ctx: s.ctx, families: s.families, logger: s.logger, publication: s.config.GetSlot(), mappings: &s.mappings}
 	var opening errgroup.Group
-	openCatalogReader := func(target **catalogReader, settings map[string]string) {
+	opening.Go(func() error {
+		conn, err := s.openConnection(s.getApplicationName(), querySettings)
+		if err == nil {
+			s.watcher.catalog, err = newCatalogReader(s.ctx, conn, s.searchPath, s.config.GetSlot())
+		}
+		return err
+	})
+	for range cmp.Or(s.config.ReadConnections, config.DefaultReadConnections) {
+		added := new(reader)
+		s.readers = append(s.readers, added)
 		opening.Go(func() error {
-			conn, err := s.openConnection(s.getApplicationName(), settings)
+			conn, err := s.openConnection(s.getApplicationName(), readSettings)
 			if err == nil {
-				*target, err = newCatalogReader(s.ctx, conn, s.searchPath, s.config.GetSlot())
+				*added, err = s.newReader(conn)
 			}
 			return err
 		})
-	}
-	openCatalogReader(&s.watcher.catalog, querySettings)
-	for range cmp.Or(s.config.ReadConnections, config.DefaultReadConnections) {
-		added := &reader{session: s}
-		s.readers = append(s.readers, added)
-		openCatalogReader(&added.catalog, readSettings)
 	}
 	opening.Go(s.writer.open)
 	opening.Go(s.openSenderReader)

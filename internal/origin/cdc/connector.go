@@ -238,7 +238,7 @@ type PageQuery struct {
 	RowCount int
 }
 
-// QueryError is the failure of one statement, which has ended. Its connection remains usable.
+// QueryError is the failure of one statement, which has ended. Its connection remains usable, or was replaced as SessionOptions describes.
 type QueryError struct {
 	Err error
 	// IsLocked is set if it timed out on a lock, and IsPartial if that lock may cover only some of the family's keys.
