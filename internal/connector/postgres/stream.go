@@ -119,6 +119,9 @@ func (s *stream) Receive(ctx context.Context, sink *cdc.Sink) error {
 
 // Close implements cdc.Stream.
 func (s *stream) Close(cause error) error {
+	if errors.Is(cause, errSilentStream) {
+		cause = s.addLockHolders(cause)
+	}
 	closeConnection(s.conn)
 	switch {
 	case errors.Is(cause, cdc.ErrStore):
@@ -130,6 +133,17 @@ func (s *stream) Close(cause error) error {
 		return errors.Join(cause, s.session.handleStreamError(s.decodeErr))
 	}
 	return cmp.Or(s.awaitSlotRelease(), cdc.ErrStreamOutdated)
+}
+
+// addLockHolders adds to cause who blocks the WAL sender, which locks a composite type to print a value of it.
+func (s *stream) addLockHolders(cause error) error {
+	ctx, cancel := context.WithTimeout(s.session.ctx, time.Second) // The whole server may be silent.
+	defer cancel()
+	holders, err := queryText(ctx, s.watcher.catalog.conn, "SELECT nullif(pg_blocking_pids($1), '{}')", strconv.FormatUint(uint64(s.conn.PID()), 10))
+	if err != nil || holders == "" {
+		return cause
+	}
+	return fmt.Errorf("%w: its WAL sender waits for a lock of the processes %s, as during an open ALTER TYPE", cause, holders)
 }
 
 // awaitSlotRelease follows the closing of the stream's connection.
