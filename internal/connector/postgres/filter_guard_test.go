@@ -2,10 +2,12 @@ package postgres
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/connector/postgres/mapping"
+	"example.com/lodestar/internal/origin"
 	"example.com/lodestar/internal/origin/cdc"
 )
 
@@ -23,6 +25,33 @@ func TestReadThroughAnotherIndexThanThePartialOneEndsAtItsFirstRow(t *testing.T)
 		if !errors.Is(err, cdc.ErrSchemaChanged) || readCount > 1 {
 			t.Errorf("the query read %d rows and returned %v, expected at most 1 row and a refusal", readCount, err)
 		}
+	}
+}
+
+// From version 17, the planner drops such a test from a query, and then cannot prove the index's predicate.
+func TestPredicateOnANotNullColumnKeepsItsIndex(t *testing.T) {
+	const rowCount = 1000
+	var schema string
+	var tables []config.PostgresTable
+	for index, predicate := range []string{"sku IS NOT NULL", "day IS NOT NULL", "NOT day IS NULL AND price <> 0", "day IS NOT NULL OR price = 1"} {
+		name := fmt.Sprint("t", index)
+		schema += fmt.Sprintf(`CREATE TABLE %[1]s (id int PRIMARY KEY, sku int NOT NULL, day date NOT NULL, price int); ALTER TABLE %[1]s REPLICA IDENTITY FULL;
+			CREATE UNIQUE INDEX ON %[1]s (sku) WHERE %[2]s; INSERT INTO %[1]s SELECT id, id, now(), id FROM generate_series(1, %[3]d) id;`, name, predicate, rowCount)
+		tables = append(tables, config.PostgresTable{Keys: name + ":<sku>", Table: name, ValueColumn: "price", Where: predicate, Writes: config.WritesUpdate})
+	}
+	f := startFleet(t, schema+"ANALYZE", tables...)
+	catalog := f.openRowReader()
+	for _, table := range tables {
+		family, key := f.awaitFamily(table.Table), table.Table+":7"
+		f.expectValue(key, "7")
+		f.expectReadRowsAtMost(catalog.conn, family.BuildLookup([][]string{{"7"}}), 1)
+		f.expectReadRowsAtMost(catalog.conn, family.BuildPage([]string{"7"}, 5), 5)
+		row, err := family.ParseWrite(&origin.Write{Key: []byte(key), Value: []byte("8")})
+		f.requireNoError(err)
+		change := family.BuildWriteStatements(row).Change
+		change.Arguments = row.Arguments
+		f.expectReadRowsAtMost(catalog.conn, change, 2) // The plan counts the row again in RETURNING.
+		f.expectValue(key, "8")
 	}
 }
 

@@ -228,7 +228,7 @@ func (f *Family) buildRowCondition(key []string) string {
 		condition += " AND " + f.buildFilterCondition("target")
 	}
 	if f.partialIndex != nil {
-		condition += " AND " + f.partialIndex.Predicate.condition.String()
+		condition += " AND " + f.partialIndex.Predicate.premise.String()
 	}
 	return condition
 }

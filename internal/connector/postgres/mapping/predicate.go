@@ -40,6 +40,8 @@ type Predicate struct {
 	expression *rowfilter.Expression
 	// condition is SQL for the FROM item "target", in the predicate's own form, which the planner recognizes. It is independent of search_path.
 	condition *clause
+	// premise is true for the same rows, and implies condition for the planner. That cannot drop any part of it as redundant.
+	premise *clause
 }
 
 // predicatePrinter converts a row of predicateQuery to text.
@@ -50,6 +52,8 @@ type predicatePrinter struct {
 	Casts map[string]string
 	// isForServer selects the syntax of Predicate.condition over that of a filter.
 	isForServer, isUnsupported bool
+	// isForPremise selects, in addition, that of Predicate.premise.
+	isForPremise bool
 }
 
 // UnmarshalJSON takes a row of predicateQuery.
@@ -64,6 +68,8 @@ func (p *Predicate) UnmarshalJSON(encoded []byte) error {
 	}
 	printer.isForServer = true
 	p.tree, p.condition = printer.Tree, printer.convertCondition(root, false)
+	printer.isForPremise = true
+	p.premise = printer.convertCondition(root, false)
 	return nil
 }
 
@@ -128,7 +134,11 @@ func (p *predicatePrinter) convertCondition(node *treeNode, isNegated bool) *cla
 		return joinClauses((operator == "or") != isNegated, arguments, func(argument *treeNode) *clause { return p.convertCondition(argument, isNegated) })
 	case node.name == "NULLTEST":
 		p.requireSupported(node.getWord(":argisrow") == "false")
-		return &clause{text: prefix + p.printColumn(node.getChild(":arg")) + p.lookUpName(nullTests, node.getWord(":nulltesttype"))}
+		column, test := p.printColumn(node.getChild(":arg")), p.lookUpName(nullTests, node.getWord(":nulltesttype"))
+		if p.isForPremise && (test == " IS NULL") == isNegated {
+			return &clause{text: "pg_catalog.pg_column_size(" + column + ") OPERATOR(pg_catalog.>=) 0"} // The function is strict.
+		}
+		return &clause{text: prefix + column + test}
 	case node.name == "BOOLEANTEST":
 		return &clause{text: prefix + p.printColumn(node.getChild(":arg")) + p.lookUpName(booleanTests, node.getWord(":booltesttype"))}
 	case node.name == "OPEXPR" && len(arguments) == 2:
@@ -258,6 +268,7 @@ func (i *Index) buildPredicateCheck() string {
 // Through another index, the server would read any number of rows outside the predicate. The planner drops this clause from
 // a scan of the partial index, whose predicate implies it. In any other plan it is costly, and fails at the first row.
 // The CASE keeps the planner from reducing the clause to the predicate, and the COALESCE from estimating each element.
+// From version 17 it drops a disjunction that has an IS NOT NULL on a NOT NULL column, but does not look into a conjunction, so each operand is repeated.
 func (f *Family) buildPredicateClause(flag string) string {
 	if f.partialIndex == nil {
 		return ""
@@ -266,6 +277,8 @@ func (f *Family) buildPredicateClause(flag string) string {
 		UnboundedReadMessage, buildTargetColumn(f.template.Columns[0]))
 	// The planner proves one disjunction from another only operand by operand, so each conjunct has its own clause.
 	return joinFormatted(f.partialIndex.Predicate.condition.listOperands(rowfilter.And), "", func(_ int, conjunct *clause) string {
-		return fmt.Sprintf(" AND (%s AND %s OR CASE WHEN target.%s THEN false ELSE %s END)", failure, conjunct.listOperands(rowfilter.Or)[0], flag, conjunct)
+		operands := conjunct.listOperands(rowfilter.Or)
+		repeated := joinFormatted(operands, " OR ", func(_ int, operand *clause) string { return operand.String() + " AND " + operand.String() })
+		return fmt.Sprintf(" AND (%s AND %s OR CASE WHEN target.%s THEN false ELSE %s END)", failure, operands[0], flag, repeated)
 	})
 }
