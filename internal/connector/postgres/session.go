@@ -183,8 +183,8 @@ func (s *session) openControlConnection() (*pgconn.PgConn, error) {
 }
 
 // openConnection opens another connection to the session's server.
-func (s *session) openConnection(applicationName string, settings map[string]string, adjustments ...func(*pgconn.Config)) (*pgconn.PgConn, error) {
-	conn, err := s.connectToServer(s.ctx, applicationName, settings, adjustments...)
+func (s *session) openConnection(applicationName string, settings map[string]string) (*pgconn.PgConn, error) {
+	conn, err := s.connectToServer(s.ctx, applicationName, settings)
 	if err != nil {
 		return nil, err
 	}

@@ -56,7 +56,7 @@ func (s *Store) FlushMemTables() {
 // flushMemTables differs from Pebble's Flush in that it returns after a failure, which Pebble retries without end.
 func (d *database) flushMemTables() error {
 	select {
-	case <-d.backgroundErrors: // It precedes this flush.
+	case <-d.backgroundErrors: //nolint:errcheck // It precedes this flush, and was logged.
 	default:
 	}
 	flushed, err := d.AsyncFlush()
