@@ -6,9 +6,17 @@ import (
 	"example.com/lodestar/internal/format/wire"
 )
 
-// maxFirstDialCount bounds a client's first handshakes in progress with the nodes of one region. Without gateways, thousands
+// maxFirstDialCount bounds a client's first handshakes in progress with the nodes of one dialGroup. Without gateways, thousands
 // of clients turn to every node at once. A node's queue of handshakes would then exceed ConnectTimeout, also for the returning gateways (I9).
 const maxFirstDialCount = 8
+
+// dialGroup keeps the silent nodes of one shard or region from delaying the dials to another.
+type dialGroup struct {
+	shard  *shard
+	region *region
+}
+
+func (l *link) getDialGroup() dialGroup { return dialGroup{l.shard, l.region} }
 
 // addNodeLink leaves the dial to dialQueuedNodes if the router is one of the many that use gateways.
 func (m *monitor) addNodeLink(s *shard, member wire.Member) *link {
@@ -31,20 +39,20 @@ func (m *monitor) dialQueuedNodes() {
 	if queued == nil {
 		return
 	}
-	dialCounts, startingCounts := map[*region]int{}, map[*region]int{}
+	dialCounts, startingCounts := map[dialGroup]int{}, map[dialGroup]int{}
 	for _, l := range m.links {
 		if l.role == roleNode && l.isStarting() {
-			if startingCounts[l.region]++; !l.isQueued {
-				dialCounts[l.region]++
+			if startingCounts[l.getDialGroup()]++; !l.isQueued {
+				dialCounts[l.getDialGroup()]++
 			}
 		}
 	}
-	if slices.ContainsFunc(queued, func(l *link) bool { return startingCounts[l.region] > maxFirstDialCount }) {
+	if slices.ContainsFunc(queued, func(l *link) bool { return startingCounts[l.getDialGroup()] > maxFirstDialCount }) {
 		m.config.Random.Shuffle(len(queued), func(i, j int) { queued[i], queued[j] = queued[j], queued[i] })
 	}
 	for _, l := range queued {
-		if dialCounts[l.region] < maxFirstDialCount {
-			dialCounts[l.region]++
+		if dialCounts[l.getDialGroup()] < maxFirstDialCount {
+			dialCounts[l.getDialGroup()]++
 			l.isQueued = false
 			m.dial(l)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"example.com/lodestar/internal/clock"
 	"example.com/lodestar/internal/frontend/native"
+	"example.com/lodestar/internal/keyspace"
 )
 
 func TestClientWithoutAGatewayDialsAFewNodesAtATime(t *testing.T) {
@@ -37,5 +38,19 @@ func TestClientWithoutAGatewayDialsAFewNodesAtATime(t *testing.T) {
 	}
 	if len(firstDialed) < nodeCount*3/4 {
 		t.Errorf("%d clients started with %d different nodes, expected most of the %d", clientCount, len(firstDialed), nodeCount)
+	}
+}
+
+func TestSilentShardDoesNotDelayTheDialsToAnother(t *testing.T) {
+	const shardCount = keyspace.ShardCount(2)
+	f := new(fixture)
+	f.startRouter(clock.Instant(time.Hour), Config{Region: "r0", UsesGateways: true})
+	for index := range int(shardCount) {
+		placementMap := makeRegionMap(2 * maxFirstDialCount)
+		placementMap.Shard = shardCount.GetShard(index)
+		f.SetPlacement(f.now, placementMap)
+	}
+	if expected := int(shardCount) * maxFirstDialCount; len(f.sockets) != expected {
+		t.Errorf("dial count = %d, expected %d", len(f.sockets), expected)
 	}
 }

@@ -21,6 +21,8 @@ type slowLink struct {
 	frameReads []native.Request
 	// socketIndex is that of the node's latest connection.
 	socketIndex int
+	// hasFailover makes the other region answer while that connection is being replaced.
+	hasFailover bool
 }
 
 // acceptRedial answers the handshake of a connection that has replaced the node's. The requests of that one are lost.
@@ -33,8 +35,7 @@ func (s *slowLink) acceptRedial() {
 }
 
 func (s *slowLink) serveRequests(t *testing.T) {
-	// The other region answers only the reads that it gets while the node's connection is being replaced.
-	if s.sockets[0].connection.link.duty == dutyRotating {
+	if s.hasFailover && s.sockets[0].connection.link.duty == dutyRotating {
 		remote := slowLink{fixture: s.fixture, repliesPerTick: s.repliesPerTick}
 		remote.serveSocket(t, s.sockets[1])
 	}
@@ -116,9 +117,10 @@ func TestRepliesToOneLargeBurstDoNotOutlastIt(t *testing.T) {
 	if _, failedCount := s.offerReads(t, 1, time.Second); failedCount > 0 {
 		t.Fatalf("%d reads failed before the burst, expected 0", failedCount)
 	}
-	s.value = make([]byte, 64<<10)
+	s.value, s.hasFailover = make([]byte, 64<<10), true
 	s.offerReads(t, 2000, TickInterval)
 	s.offerReads(t, 1, 4*time.Second)
+	s.hasFailover = false
 	if answeredCount, failedCount := s.offerReads(t, 1, 3*time.Second); failedCount > 0 {
 		t.Errorf("from 4s after the burst, %d reads failed and %d were answered, expected no failure", failedCount, answeredCount)
 	}

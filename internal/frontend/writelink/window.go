@@ -79,9 +79,8 @@ func (l *Link) IsCongested(request *frontend.Request) bool {
 	if queuedBytes == 0 || queuedBytes+2*getWriteBytes(request) <= w.getLimitBytes(now) {
 		return false
 	}
-	if now >= w.congestedUntil && (l.IsHolding() || l.GetQueueDelay() <= w.requestTimeout/4) {
-		return false
+	if !l.IsHolding() && l.GetQueueDelay() > w.requestTimeout/4 {
+		w.congestedUntil = now.Add(w.requestTimeout)
 	}
-	w.congestedUntil = now.Add(w.requestTimeout)
-	return true
+	return now < w.congestedUntil
 }

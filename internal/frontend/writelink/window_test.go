@@ -81,3 +81,29 @@ func TestBurstThatTheLinkCarriesInTimeIsAcknowledged(t *testing.T) {
 		t.Errorf("%d writes were acknowledged, expected %d", f.acknowledgedCount, linkWritesPerSecond*8/10)
 	}
 }
+
+func TestRefusalsDoNotSustainACongestion(t *testing.T) {
+	f := startFixture(t)
+	large := &frontend.Request{Value: make([]byte, minWindowBytes)}
+	countRefusals := func(duration time.Duration) (count int) {
+		for range duration / (10 * time.Millisecond) {
+			f.writeKeys("a", 10*time.Millisecond)
+			f.client.Do(func() {
+				if f.writer.IsCongested(large) {
+					count++
+				}
+			})
+		}
+		return count
+	}
+	countRefusals(time.Second)
+	f.origin.Pause()
+	if countRefusals(800*time.Millisecond) == 0 {
+		t.Fatal("no large write was refused during the pause, expected a congestion")
+	}
+	f.origin.Resume()
+	countRefusals(2 * time.Second)
+	if count := countRefusals(time.Second); count > 0 {
+		t.Errorf("%d large writes were refused from 2s after the pause, expected 0", count)
+	}
+}
