@@ -8,4 +8,4 @@
   The keys by which the verification tells a damaged directory from an earlier release's are set again after the flush, so that the last WAL has them as before.
 - **Tests.** `TestCleanCloseLeavesNoWritesToReplay`, `TestCloseInterruptsACompaction` and `TestCloseOutlastsAFailingFlush`.
 - **Cost.** The drain starts up to 2 s after SIGTERM.
-- **Remains.** A start after a crash still replays the WAL twice. Smaller memtables would shorten that, but their size [absorbs bursts](../../decisions/origin.md); this was not measured.
+- **Remains.** A start after a crash still replays the WAL twice (`TestCrashLeavesFewWritesToReplay`, an expected failure). Smaller memtables would shorten that, but their size [absorbs bursts](../../decisions/origin.md); this was not measured.
