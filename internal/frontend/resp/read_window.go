@@ -13,6 +13,8 @@ import (
 const (
 	// maxWindowBytes is the size of the values that a connection may await before its further reads wait.
 	maxWindowBytes = 4 << 20
+	// A miss spends its time at the origin and not on the link, so misses enlarge the window by up to this factor.
+	missWindowFactor = 8
 	// unknownValueBytes stands for the size of a family without a result. It lets a page start whole.
 	unknownValueBytes = maxWindowBytes / 128
 	// A connection's pending reads are at most 1/windowKeyDivisor of Options.MaxPendingReads. Two then fit in the half that no shard reserves.
@@ -52,6 +54,8 @@ type readWindow struct {
 	// keyCount and expectedBytes describe the submitted reads. totalKeyCount has the publishedKeyCount of all connections.
 	keyCount, expectedBytes, publishedKeyCount int
 	totalKeyCount                              *atomic.Int64
+	// extraBytes enlarges the window. Values from the origin raise it, and others lower it.
+	extraBytes int
 	// blockedAt is when a command began to wait for the next result, or 0.
 	blockedAt clock.Instant
 	// ignoresBytes is set by a silence, until no read is pending. Such reads wait for the origin or a failed node, and use no link.
@@ -65,7 +69,7 @@ func (w *readWindow) hasRoom(keyCount int) bool {
 	}
 	ownCount := w.keyCount + keyCount
 	freeCount := w.maxKeyCount - (int(w.totalKeyCount.Load()) - w.publishedKeyCount) - ownCount
-	return ownCount <= min(freeCount, w.maxKeyCount/windowKeyDivisor) && (w.expectedBytes < maxWindowBytes || w.ignoresBytes)
+	return ownCount <= min(freeCount, w.maxKeyCount/windowKeyDivisor) && (w.expectedBytes < maxWindowBytes+w.extraBytes || w.ignoresBytes)
 }
 
 func (w *readWindow) addRead(o *operation, sizes *valueSizes) {
@@ -84,6 +88,11 @@ func (w *readWindow) removeRead(o *operation, sizes *valueSizes) {
 	}
 	if o.result.Status == frontend.StatusOK {
 		sizes.recordValue(o.familyHash, o.valueBytes)
+		if change := missWindowFactor * o.valueBytes; o.result.Source == frontend.SourceOrigin {
+			w.extraBytes = min(w.extraBytes+change, (missWindowFactor-1)*maxWindowBytes)
+		} else {
+			w.extraBytes = max(w.extraBytes-change, 0)
+		}
 	}
 	w.keyCount, w.expectedBytes, w.blockedAt = w.keyCount-1, w.expectedBytes-int(o.expectedBytes), 0
 	w.ignoresBytes = w.ignoresBytes && w.keyCount > 0

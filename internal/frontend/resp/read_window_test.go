@@ -38,6 +38,7 @@ func TestPipelinesWaitForTheProxysPendingReads(t *testing.T) {
 func TestReadWindowFollowsEachFamilysValueSize(t *testing.T) {
 	var sizes valueSizes
 	window := readWindow{maxKeyCount: 1 << 20, totalKeyCount: new(atomic.Int64)}
+	source := frontend.SourceLocal
 	// countAdmitted fills the window with reads of key, and then ends them with values of valueBytes.
 	countAdmitted := func(key string, valueBytes int) int {
 		var operations []*operation
@@ -46,7 +47,7 @@ func TestReadWindowFollowsEachFamilysValueSize(t *testing.T) {
 			window.addRead(operations[len(operations)-1], &sizes)
 		}
 		for _, o := range operations {
-			o.result.Status, o.valueBytes = frontend.StatusOK, valueBytes
+			o.result.Status, o.result.Source, o.valueBytes = frontend.StatusOK, source, valueBytes
 			window.removeRead(o, &sizes)
 		}
 		return len(operations)
@@ -59,6 +60,14 @@ func TestReadWindowFollowsEachFamilysValueSize(t *testing.T) {
 	} {
 		if count := countAdmitted(step.key, step.valueBytes); count < step.minCount || count > step.maxCount {
 			t.Errorf("step %d: %d reads of %s were admitted, expected %d to %d", index, count, step.key, step.minCount, step.maxCount)
+		}
+	}
+	for index, expected := range []int{4, 32, 32, 4} {
+		if source = frontend.SourceOrigin; index >= 2 {
+			source = frontend.SourceLocal
+		}
+		if count := countAdmitted("catalog:1", 1<<20); count != expected {
+			t.Errorf("round %d of two of misses and two of hits: %d reads were admitted, expected %d", index, count, expected)
 		}
 	}
 }

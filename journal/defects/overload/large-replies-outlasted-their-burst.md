@@ -13,6 +13,8 @@
 - **Tests.** `TestRepliesToOneLargeBurstDoNotOutlastIt`, `TestSpikeOverManyNodesIsAnsweredAtTheLinksCapacity`, `TestPipelinesWaitForTheProxysPendingReads` and `TestReadsWithoutResultsDelayLaterCommandsOnlyBriefly` fail without it.
   `TestSlowNodeDoesNotFillItsRegionsWindow` and `TestNodeThatResumesKeepsItsConnection` guard the other side. The first test's mock node now accepts a redial, and the other region answers until then.
 - **Failed.** The first version rerouted the reads that waited for the replaced connection, which moves an overload to another region. They are now refused.
+- **A fault of the first fix,** found by an independent model tester: 64 misses of 500 kB took eight round trips to the origin, 2 s instead of 1. Each value from the origin now enlarges the connection's window by eight times its size,
+  up to 32 MiB, and each other value takes as much back. Leaving misses out of the family's mean would let the second pass over the same keys flood the link.
 - **Considered, not built.**
 
   | Option | Objection |
