@@ -122,6 +122,7 @@
 | [cost-of-the-fixes.md](decisions/cost-of-the-fixes.md) | Reads, writes and a region's restart, before and after the fixes of the defects below |
 | [cost-of-the-order-fixes.md](decisions/cost-of-the-order-fixes.md) | What the fixes of reply order and write order cost |
 | [dependable-ci.md](decisions/dependable-ci.md) | Every full run of CI, and the cause of each failure |
+| [config-edits.md](decisions/config-edits.md) | When an edit of the mappings applies with origin replicas |
 
 ## Defects
 
@@ -213,6 +214,7 @@
 | [replace-log-announcement-lost.md](defects/log/replace-log-announcement-lost.md) | The log stopped if its leader restarted during `replace-log` |
 | [replace-log-without-leader.md](defects/log/replace-log-without-leader.md) | `replace-log` waited for a leader that only it could bring back |
 | [restart-forgot-silent-standbys.md](defects/log/restart-forgot-silent-standbys.md) | A restarted log replica trimmed records that only one origin replica had |
+| [witness-ignored-its-wall-clock.md](defects/log/witness-ignored-its-wall-clock.md) | A witness confirmed a stop after a pause that only its wall clock counted |
 
 ### Origin
 
@@ -220,6 +222,8 @@
 | --- | --- |
 | [final-check-simulated-origin.md](defects/final-check-simulated-origin.md) | An independent check of each promise on the simulated origin |
 | [final-check-seeds-and-formats.md](defects/final-check-seeds-and-formats.md) | An independent check of stored data, upgrades, earlier defects and new seeds |
+| [clean-restart-replayed-the-wal.md](defects/origin/clean-restart-replayed-the-wal.md) | A clean restart of the origin refused requests after many writes |
+| [clock-order-undid-a-reload.md](defects/origin/clock-order-undid-a-reload.md) | The order of edits by wall clock undid a reload |
 | [create-log-accepted-an-outdated-store.md](defects/origin/create-log-accepted-an-outdated-store.md) | `create-log` accepted an outdated store, and reused its versions |
 | [create-log-chose-an-older-store.md](defects/origin/create-log-chose-an-older-store.md) | `create-log` continued from an older store, and emptied the later ones |
 | [deposed-leader-confirmed-a-delayed-grant.md](defects/origin/deposed-leader-confirmed-a-delayed-grant.md) | A deposed leader's replies confirmed an epoch whose grant was delayed |
@@ -231,6 +235,7 @@
 | [moved-replica-took-over.md](defects/origin/moved-replica-took-over.md) | The former process of a moved replica took over, and no client reached it |
 | [old-origin-disk-from-a-recovery.md](defects/origin/old-origin-disk-from-a-recovery.md) | An origin's disk copy from a recovery kept a replaced price |
 | [restored-plan-repeated-a-log.md](defects/origin/restored-plan-repeated-a-log.md) | A backup with a plan created the same log twice |
+| [silenced-clients-were-counted.md](defects/origin/silenced-clients-were-counted.md) | An origin that was cut off from its clients stayed active |
 | [spill-failure-was-cleared.md](defects/origin/spill-failure-was-cleared.md) | A transient disk error dropped changes of a large transaction |
 | [lagging-report-lowered-the-epoch.md](defects/origin/lagging-report-lowered-the-epoch.md) | A lagging log replica could lower a run's epoch |
 | [start-on-an-unfinished-copy.md](defects/origin/start-on-an-unfinished-copy.md) | A refused start changed an unfinished copy |
@@ -258,8 +263,10 @@
 | [postgres-altered-type-text.md](defects/postgres/postgres-altered-type-text.md) | An altered type kept its old text |
 | [postgres-bulk-changes-delay-markers.md](defects/postgres/postgres-bulk-changes-delay-markers.md) | Bulk changes refuse other families (open) |
 | [postgres-cancelled-standby-wait.md](defects/postgres/postgres-cancelled-standby-wait.md) | The origin cancelled its write's wait for a standby |
+| [postgres-catch-up-memory.md](defects/postgres/postgres-catch-up-memory.md) | An origin that caught up had no memory bound |
 | [postgres-changing-toast-row.md](defects/postgres/postgres-changing-toast-row.md) | An often updated row with a TOAST column was unreadable |
 | [postgres-conditional-write-grant.md](defects/postgres/postgres-conditional-write-grant.md) | Column grants failed every conditional write |
+| [postgres-constraint-on-the-keys-index.md](defects/postgres/postgres-constraint-on-the-keys-index.md) | A constraint on the key's index failed every export |
 | [postgres-error-after-commit.md](defects/postgres/postgres-error-after-commit.md) | An error after a successful COMMIT refused or repeated its writes |
 | [postgres-batch-on-an-empty-table.md](defects/postgres/postgres-batch-on-an-empty-table.md) | A batch into an empty table crashed the origin |
 | [postgres-batch-version-order.md](defects/postgres/postgres-batch-version-order.md) | A batch published its writes out of order |
@@ -273,7 +280,10 @@
 | [postgres-drop-slot-report.md](defects/postgres/postgres-drop-slot-report.md) | Dropping a slot reported success while it remained |
 | [postgres-earlier-writer.md](defects/postgres/postgres-earlier-writer.md) | A write of an earlier session could land late |
 | [postgres-former-primary.md](defects/postgres/postgres-former-primary.md) | The origin followed a former primary |
+| [postgres-full-identity-and-a-new-generated-column.md](defects/postgres/postgres-full-identity-and-a-new-generated-column.md) | A stored column that was added under `FULL` failed every update |
 | [postgres-gap-recovery-scope.md](defects/postgres/postgres-gap-recovery-scope.md) | Recovery from a gap waited for unrelated tables |
+| [postgres-host-hid-an-unlisted-standby.md](defects/postgres/postgres-host-hid-an-unlisted-standby.md) | A host of `url` hid an unlisted standby of its name |
+| [postgres-huge-compressed-value.md](defects/postgres/postgres-huge-compressed-value.md) | A huge compressed value times out its query |
 | [postgres-identity-index-conflicts.md](defects/postgres/postgres-identity-index-conflicts.md) | The set-up's unique index failed the application's upserts |
 | [postgres-identity-override.md](defects/postgres/postgres-identity-override.md) | SET overrode GENERATED ALWAYS |
 | [postgres-incomplete-write-request.md](defects/postgres/postgres-incomplete-write-request.md) | A write that was cut off kept its rows locked |
@@ -283,6 +293,7 @@
 | [postgres-lock-table.md](defects/postgres/postgres-lock-table.md) | A few misses filled PostgreSQL's lock table |
 | [postgres-lock-waits-add-up.md](defects/postgres/postgres-lock-waits-add-up.md) | Lock waits added up and failed other tables' writes |
 | [postgres-locked-catalog-row.md](defects/postgres/postgres-locked-catalog-row.md) | A former lock of a catalog row refused a family |
+| [postgres-one-table-stops-the-stream.md](defects/postgres/postgres-one-table-stops-the-stream.md) | One table's row stops the stream of every family |
 | [postgres-oversized-list.md](defects/postgres/postgres-oversized-list.md) | One reader of an oversized list got other keys' misses refused |
 | [postgres-locked-partition.md](defects/postgres/postgres-locked-partition.md) | A lock on one partition failed other tables' writes |
 | [postgres-login-trigger.md](defects/postgres/postgres-login-trigger.md) | A login trigger changed the text of values |
@@ -290,7 +301,14 @@
 | [postgres-incomplete-failover.md](defects/postgres/postgres-incomplete-failover.md) | The origin left the current primary for the one that it had replaced |
 | [postgres-migrations-rejected-updates.md](defects/postgres/postgres-migrations-rejected-updates.md) | Ordinary migrations made the application's updates fail |
 | [postgres-overtaken-description.md](defects/postgres/postgres-overtaken-description.md) | A renamed row stayed fresh while another commit waited for a standby |
+| [postgres-padded-key.md](defects/postgres/postgres-padded-key.md) | A large row with a padded key caused a gap |
 | [postgres-partial-index-estimates.md](defects/postgres/postgres-partial-index-estimates.md) | The planner read rows to cost a partial index |
+| [postgres-partition-with-defaults.md](defects/postgres/postgres-partition-with-defaults.md) | A new partition was a gap if every column had a default |
+| [postgres-read-only-login.md](defects/postgres/postgres-read-only-login.md) | A read-only server was taken for a rejected login |
+| [postgres-reconnect-beside-an-import.md](defects/postgres/postgres-reconnect-beside-an-import.md) | A reconnect beside an open import refuses every key |
+| [postgres-redundant-predicate.md](defects/postgres/postgres-redundant-predicate.md) | A predicate on a NOT NULL column lost its index |
+| [postgres-restored-large-objects.md](defects/postgres/postgres-restored-large-objects.md) | `pg_dump` failed after a restore without privileges |
+| [postgres-shards-fill-lock-table.md](defects/postgres/postgres-shards-fill-lock-table.md) | Shards together exceeded the lock table |
 | [postgres-unnoticed-promotions.md](defects/postgres/postgres-unnoticed-promotions.md) | A promotion went unnoticed because the origin inferred which servers were promotable |
 | [postgres-withdrawal-in-another-database.md](defects/postgres/postgres-withdrawal-in-another-database.md) | A withdrawal reached another database's standby |
 | [postgres-early-join.md](defects/postgres/postgres-early-join.md) | A standby was shown as promotable before it had the acknowledged writes |
@@ -353,6 +371,8 @@
 | [admission-exit-waits-for-slow-reads.md](defects/admission/admission-exit-waits-for-slow-reads.md) | Admission took 10 s to exit |
 | [budget-in-force-too-early.md](defects/admission/budget-in-force-too-early.md) | A lower budget was shown as in force while another origin read at the higher one |
 | [failover-raised-the-budget.md](defects/admission/failover-raised-the-budget.md) | A failover raised the budget to a standby's former setting |
+| [lowering-confirmed-before-the-database.md](defects/admission/lowering-confirmed-before-the-database.md) | A lowering was confirmed before PostgreSQL had it |
+| [renewed-setting-hid-a-lowering.md](defects/admission/renewed-setting-hid-a-lowering.md) | A replica's renewed budget replaced a lowering that its shard had missed |
 | [replica-restart-undid-a-lowering.md](defects/admission/replica-restart-undid-a-lowering.md) | A replica's restart with an unchanged file ended a lowering |
 | [ended-override-limited-a-shard.md](defects/admission/ended-override-limited-a-shard.md) | An ended override kept a shard low through every restart |
 | [successor-showed-the-former-budget.md](defects/admission/successor-showed-the-former-budget.md) | A successor showed the former budget as in force |
