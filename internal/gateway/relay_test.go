@@ -55,6 +55,15 @@ func TestRelayedWriteDoesNotOvertakeDirectOne(t *testing.T) {
 	}
 }
 
+func TestWritesOnADeadLinkDoNotBlockTheRelay(t *testing.T) {
+	f := startFixture(t)
+	f.backend.Pause()
+	f.submit(frontend.Request{Operation: frontend.OperationSet, Key: []byte("large"), Value: make([]byte, 300<<10), Session: new(frontend.Session)})
+	f.world.Run(600 * time.Millisecond)
+	f.startSet(new(frontend.Session), testKey)
+	f.expectRelayedCount(1)
+}
+
 func TestWriteIsRelayedOnceItsPredecessorIsUnknown(t *testing.T) {
 	f, session := startFixture(t), new(frontend.Session)
 	f.backend.Pause()

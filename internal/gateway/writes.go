@@ -83,7 +83,7 @@ func (w *writer) isFull() bool {
 
 func (w *writer) startWrite(request *frontend.Request) {
 	switch deadline, canReachOrigin := w.outcomes.getDeadline(request), w.canReachOrigin(); {
-	case w.env.Now() >= deadline || w.isFull() || w.origin.IsCongested(request):
+	case w.env.Now() >= deadline || w.isFull() || canReachOrigin && w.origin.IsCongested(request):
 		w.outcomes.refuse(request, frontend.RefusalOverloaded, reasonOverloaded)
 	case !canReachOrigin && w.hasDirectWrite(request.Session), canReachOrigin && w.relay.hasPendingWrite(request.Session):
 		// The two routes have no common order, so a connection uses one at a time.

@@ -8,6 +8,7 @@
 - **Failed.** Writes that were held during that redial did not count at first. At ten times the capacity they refilled the link each time, and 42% of it was used.
 - **A fault of the first fix,** found by an independent model tester: each refusal prolonged the congestion, so after one pause of the origin, values over 128 KiB were refused for as long as small writes overlapped.
   Only a late ping prolongs it now. `TestRefusalsDoNotSustainACongestion` failed before.
+  The same tester found that the window of a dead link also refused the writes that a gateway would relay: `TestWritesOnADeadLinkDoNotBlockTheRelay`.
 - **Rejected.** The age of the oldest pending write as the signal, because it also grows during a slow commit or an election. Holding the excess instead of refusing it, which would add a state to the rules of order for a restart.
 - **Tests.** `TestWritesAboveTheLinksCapacityAreAcknowledgedAtIt` and `TestExpiredWritesDoNotOutlastTheirBurst`. `TestBurstThatTheLinkCarriesInTimeIsAcknowledged` guards the other side.
 - **Cost.** 24 bytes per pending write. In an overload, an acknowledged write takes about half of the timeout.
