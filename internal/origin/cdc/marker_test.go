@@ -150,8 +150,11 @@ func TestTimedOutRequestsLeaveNoKeysInMarkers(t *testing.T) {
 			}
 		}
 		synctest.Wait()
+		s.markers.mutex.Lock()
+		keys := slices.Clone(s.markers.next.keys)
+		s.markers.mutex.Unlock()
 		// The last 9 requests still wait.
-		if keys := s.markers.next.keys; len(keys) != 2*9 || slices.ContainsFunc(keys, func(key []byte) bool { return key == nil }) {
+		if len(keys) != 2*9 || slices.ContainsFunc(keys, func(key []byte) bool { return key == nil }) {
 			t.Errorf("the next marker has the keys %q, expected those of 9 requests", keys)
 		}
 		requests.Wait()
