@@ -44,3 +44,16 @@ The same commands, with 8017c86. No run's cores waited for over 3 s in all.
 | The same, uniform | 1.74, 1.74, 1.68 | 1.89, 1.73, 1.77 |
 
 Writes to PostgreSQL have lost 71% of their rate. The ranges of the reads overlap.
+
+## The fixes of overload, eviction and the origin's memory
+
+Three alternating runs on 32 cores, against e8156078. The first two rows give each run's median.
+
+| Figure | e8156078 | With the fixes | Measured at |
+| --- | --- | --- | --- |
+| `MGET` through a gateway of 4 cores, M keys/s (`bench gateway-cores`) | 1.84, 1.85, 1.94 | 1.87, 1.88, 2.08 | 4d9816d5 |
+| Start to warm with 9M entries, s (`bench recovery`, 4 cores) | 1.67, 1.57, 1.69 | 1.64, 1.53, 1.74 | 5eaf7300 |
+| Uniform writes through Lodestar to PostgreSQL, per second (`bench postgres`) | 90,584, 105,491, 106,169 | 120,090, 84,260\*, 81,747\* | 30781557 |
+
+\* The run's cores waited 23 to 26 s in all for the host; the others' waited at most 7 s. That row therefore shows neither a cost nor its absence.
+The store's own benchmarks did not finish within their run's timeout, so the cost of the new eviction for one insert is not measured.

@@ -17,6 +17,7 @@ Each is from a fresh clone with `CI=true`, on 32 cores unless it says otherwise.
 | 8990905d | Another machine, on which most stages took 1.3 to 2.6 times as long | Failed after 2,161 s: [five tests of the connector](../defects/tests/connector-tests-on-a-stalling-host.md) |
 | 8990905d, 8 cores | A load average of up to 100 | 13 stages passed. The checkout was then changed under it by mistake, so its later stages do not count, and it was stopped. |
 | 43df3a0f, 8 cores | None, apart from a few seconds of merging reports | Passed in 2,852 s, with a warm build cache |
+| e8156078, 8 cores | None; another machine | Passed in 2,688 s |
 
 At 66419ea5:
 
