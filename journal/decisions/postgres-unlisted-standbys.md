@@ -43,8 +43,8 @@ The fourth rule above let a silent or cascading host [hide a standby of its name
 | Rule | Why |
 | --- | --- |
 | A host that does not reply as a streaming standby accounts for no new sender. | Its stored name says nothing about who has connected. |
-| If as many hosts report an address of the primary as it has senders that could be theirs, those connections are confirmed for the session. | A receiver connects once, so that stays true while the host is silent, and a withdrawal needs no second command. |
-| A host with an unknown upstream address accounts for a sender only while it replies, and not under a default name. | If it cascades from the sender's standby, it stalls or shows a later timeline at that one's promotion. If it stops or moves first, the sender is recorded. |
+| If as many hosts report an address of the primary as it has senders that could be theirs, those connections are confirmed until the origin restarts. | A receiver connects once, so that stays true while the host is silent, and a withdrawal needs no second command. |
+| A host with an unknown upstream address accounts for a sender only until it replies that its receiver has ended, and not under a default name. | If it cascades from the sender's standby, it stalls or shows a later timeline at that one's promotion. If it moves first, or the origin sees it stop, the sender is recorded. |
 
 PostgreSQL shows no value of a connection at both of its ends: the receiver lacks its own port and reply time, and the sender lacks its send time. So a proxy and a standby of the same name look alike.
 
@@ -54,3 +54,6 @@ PostgreSQL shows no value of a connection at both of its ends: the receiver lack
 | Match the ages of sender and receiver | It needs a tolerance for the drift of two clocks over a connection's life, and was broken before. |
 | Ask the upstream address for its identity | It sends the origin's password to an address outside the config, which is often unreachable. |
 | Never remove a record | Adding a standby, or rewinding one, would make the next switchover need a command. |
+
+One more was built (928aca6e): a host with an unknown upstream address accounted for a sender only while it replied. It also caught a cascading host that crashes.
+But `TestPatroni`, whose standbys stream through proxies, then needed a command after a failover during which the origin was cut off from them.

@@ -24,6 +24,8 @@ type lineageStore struct {
 	saved   []byte
 	// awaited lists the standbys in saved that markers wait for.
 	awaited []string
+	// confirmed is used within a change of the lineage. It outlasts a session, but is not stored.
+	confirmed confirmedConnections
 }
 
 func openLineageStore(store *rowstore.Store) (*lineageStore, error) {

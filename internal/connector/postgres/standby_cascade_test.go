@@ -58,19 +58,12 @@ func TestCascadingHostIsNotTakenForAnUnlistedStandbyOfADefaultName(t *testing.T)
 // The host is withdrawn and falls silent, and then the primary's only sender ends.
 func TestWithdrawnSilentHostCoversOnlyItsOwnConnectionToThePrimary(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		standbyName string
-		isCascading bool
-	}{
-		"upstream of the default name is promoted":    {defaultStandbyName, true},
-		"upstream of the configured name is promoted": {"replica", true},
-		"host is stopped": {defaultStandbyName, false},
-	} {
+	for name, isCascading := range map[string]bool{"same-name standby is promoted": true, "host is stopped": false} {
 		t.Run(name, func(t *testing.T) {
 			f := startFleet(t, productsSchema, priceTable)
-			host := f.startStandby("cluster_name = " + test.standbyName)
+			host := f.startStandby()
 			upstream := host
-			if test.isCascading {
+			if isCascading {
 				host = (&testFleet{T: t, server: upstream}).startStandby()
 			}
 			proxy := f.listBehindProxy(host)
@@ -78,8 +71,8 @@ func TestWithdrawnSilentHostCoversOnlyItsOwnConnectionToThePrimary(t *testing.T)
 			target := f.connector.standbyPolicy.Load().listAddresses()[1]
 			f.waitUntilPromotable(target)
 			f.withdrawStandby(target)
-			if proxy.disconnectTarget(); test.isCascading {
-				f.waitUntilUnlisted(test.standbyName, 1)
+			if proxy.disconnectTarget(); isCascading {
+				f.waitUntilUnlisted(defaultStandbyName, 1)
 				f.promoteStandby(upstream)
 				f.expectLastingRefusal()
 				return
@@ -90,6 +83,19 @@ func TestWithdrawnSilentHostCoversOnlyItsOwnConnectionToThePrimary(t *testing.T)
 			f.expectProgressFor(missingStandbyDelay)
 		})
 	}
+}
+
+func TestUpstreamOfAConfiguredNameIsAwaitedOnceItOutlastsItsHostsReceiver(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	upstream := f.startStandby("cluster_name = replica")
+	host := (&testFleet{T: t, server: upstream}).startStandby()
+	f.listServers(f.server, host)
+	f.withdrawStandby(formatHostTarget(host))
+	f.executeAt(host, "ALTER SYSTEM SET primary_conninfo = ''")
+	f.executeAt(host, "SELECT pg_reload_conf()")
+	f.waitUntilUnlisted("replica", 1)
+	f.promoteStandby(upstream)
+	f.expectLastingRefusal()
 }
 
 func TestUnlistedStandbyIsAwaitedOnceItsHostHasAnotherName(t *testing.T) {

@@ -54,7 +54,6 @@ type standbyMonitor struct {
 	// connections describes the senders and receivers since stableLSN.
 	connections string
 	stableLSN   pglogrepl.LSN
-	confirmed   confirmedConnections
 
 	mutex sync.Mutex // guards the fields below, and is taken after that of lineage
 	// listing is the last one that the set has seen, or nil.
@@ -272,7 +271,7 @@ func (m *standbyMonitor) readListing(ctx context.Context, reader *senderReader) 
 	}
 	view := &standbyView{
 		primary: m.primary.serverIdentity, primaryAddress: m.primary.endpoint.formatHost(), policy: m.getPolicy(),
-		listing: listing, reports: reports, recent: m.recent, stableLSN: m.stableLSN, confirmed: m.confirmed,
+		listing: listing, reports: reports, recent: m.recent, stableLSN: m.stableLSN,
 	}
 	var isFollowed bool
 	err = m.lineage.applyChange(func(l *lineage) {
@@ -284,8 +283,9 @@ func (m *standbyMonitor) readListing(ctx context.Context, reader *senderReader) 
 			l.standbys.recordUnobservedSlots(view)
 		}
 		m.recordedAt = clock.Now()
+		view.confirmed = m.lineage.confirmed
 		l.standbys.recordView(view)
-		m.confirmed = view.confirmed
+		m.lineage.confirmed = view.confirmed
 	})
 	if err != nil || !isFollowed {
 		return 0, err

@@ -74,7 +74,7 @@ type standbyView struct {
 	recent positionSample
 	// stableLSN is the position of the first listing that had the senders of listing, and the receivers of reports.
 	stableLSN pglogrepl.LSN
-	// confirmed is carried from one view of a session to the next, and recordSenders updates it.
+	// confirmed is carried from one view to the next, and recordSenders updates it.
 	confirmed confirmedConnections
 }
 

@@ -78,9 +78,8 @@ func (f *testFleet) hasConfirmedConnections(monitor *standbyMonitor) (isConfirme
 		monitor.mutex.Lock()
 		defer monitor.mutex.Unlock()
 		view := &standbyView{primary: monitor.primary.serverIdentity, listing: monitor.listing, reports: monitor.reports}
-		confirmed := slices.Collect(maps.Values(monitor.confirmed.receivers))
 		isConfirmed = len(l.standbys.unlisted) > 0 || !slices.ContainsFunc(slices.Collect(maps.Values(view.reports)), func(report *hostReport) bool {
-			return view.classifyUpstream(report) == upstreamPrimary && !slices.Contains(confirmed, report.getReceiverRun())
+			return view.classifyUpstream(report) == upstreamPrimary && !monitor.lineage.confirmed.hasReceiver(report)
 		})
 	}))
 	return isConfirmed

@@ -13,6 +13,9 @@ import (
 // unlistedSeparator is in the target of each unlistedStandby, and in no host's.
 const unlistedSeparator = "@"
 
+// classShutdown has the codes of a server that stops, or has not yet started.
+const classShutdown = "57P0"
+
 var errUnlistedStandby = errors.New("no host of url accounts for this standby, so add its host to url or its name to unpromotable_standbys")
 
 // unlistedStandby is one connection to the primary, which must flush each marker. No later connection replaces it, whatever its name.
@@ -66,21 +69,46 @@ func (s walSender) getRun() processRun { return processRun{s.StartUnixMicro, s.P
 
 func (r *hostReport) getReceiverRun() processRun { return processRun{r.StartUnixMicro, r.ReceiverID} }
 
-// confirmedConnections has both ends of the connections that hosts of url reported to the primary's address, at a time when the primary had
-// no other sender that could be theirs. A receiver connects only once, so this still holds while a host is silent.
-type confirmedConnections struct {
+// connectionGroup has senders of the primary, and the receivers that hosts of url reported at a time when it had no other sender that
+// could be theirs. A receiver connects only once, so this still holds while a host is silent.
+type connectionGroup struct {
 	senders []processRun
-	// receivers has the last such receiver of each host, by its address.
+	// receivers is keyed by the hosts' addresses.
 	receivers map[string]processRun
+	// isDirect is unset if a host may cascade from the standby of one of senders, which would then outlast its receiver.
+	isDirect bool
+}
+
+type confirmedConnections []connectionGroup
+
+func (c confirmedConnections) hasSender(sender walSender) bool {
+	return slices.ContainsFunc(c, func(group connectionGroup) bool { return slices.Contains(group.senders, sender.getRun()) })
+}
+
+func (c confirmedConnections) hasReceiver(report *hostReport) bool {
+	return slices.ContainsFunc(c, func(group connectionGroup) bool {
+		return slices.Contains(slices.Collect(maps.Values(group.receivers)), report.getReceiverRun())
+	})
+}
+
+// hasEnded reports whether the primary has none of the senders of group, or one of them may have outlasted a host's receiver.
+func (v *standbyView) hasEnded(group connectionGroup) bool {
+	for address, receiver := range group.receivers {
+		report := v.reports[address]
+		if !group.isDirect && (report == nil || report.err == nil && report.getReceiverRun() != receiver || hasCode(report.err, classShutdown)) {
+			return true
+		}
+	}
+	return !slices.ContainsFunc(v.listing.Senders, func(sender walSender) bool { return slices.Contains(group.senders, sender.getRun()) })
 }
 
 // senderCapacity is how many unconfirmed senders of the primary the hosts of url account for under one key.
 type senderCapacity struct {
-	// direct has the reports of the servers that stream from an address of the primary.
-	direct []*hostReport
+	// receivers has those that may have one of the senders, by their hosts' addresses.
+	receivers map[string]processRun
+	// directCount is that of the servers that stream from an address of the primary.
 	// indirectCount is that of the servers that stream from an unknown address, less the senders that hosts have for them.
-	// Each accounts for a sender only while it streams, since that may be of a standby from which it cascades.
-	indirectCount int
+	directCount, indirectCount int
 	// pendingCount is that of the hosts whose query has not ended since the senders or receivers changed.
 	pendingCount int
 	// hasLaggingSender is set if a sender lacks what one of the servers has, so that it may be of a standby which has been promoted.
@@ -88,7 +116,8 @@ type senderCapacity struct {
 }
 
 func (v *standbyView) getSenderCapacity(key string, senders walSenders) (capacity senderCapacity) {
-	runs, cascadingCount, confirmed := map[int64]bool{}, 0, slices.Collect(maps.Values(v.confirmed.receivers))
+	runs, cascadingCount := map[int64]bool{}, 0
+	capacity.receivers = map[string]processRun{}
 	for address, report := range v.reports {
 		switch {
 		case address == v.primaryAddress:
@@ -101,12 +130,12 @@ func (v *standbyView) getSenderCapacity(key string, senders walSenders) (capacit
 		}
 		runs[report.StartUnixMicro] = true
 		cascadingCount += len(report.Senders.selectKey(key))
-		if report.ReceiverID == 0 || getSenderKey(report.SenderName) != key || slices.Contains(confirmed, report.getReceiverRun()) {
+		if report.ReceiverID == 0 || getSenderKey(report.SenderName) != key || v.confirmed.hasReceiver(report) {
 			continue
 		}
 		switch kind := v.classifyUpstream(report); {
 		case kind == upstreamPrimary:
-			capacity.direct = append(capacity.direct, report)
+			capacity.directCount++
 		case kind == upstreamUnknown && v.checkUpstream(report) == nil:
 			capacity.indirectCount++
 		case kind == upstreamHost:
@@ -115,6 +144,7 @@ func (v *standbyView) getSenderCapacity(key string, senders walSenders) (capacit
 		default:
 			continue
 		}
+		capacity.receivers[address] = report.getReceiverRun()
 		isBehind := func(sender walSender) bool { return sender.FlushedLSN < min(report.FlushedLSN, report.askedLSN) }
 		capacity.hasLaggingSender = capacity.hasLaggingSender || report.checkStreaming(v.primary) != nil || slices.ContainsFunc(senders, isBehind)
 	}
@@ -125,15 +155,12 @@ func (v *standbyView) getSenderCapacity(key string, senders walSenders) (capacit
 // recordSenders records the senders of each key that has more of them than hosts account for. A connection that lasts until they do loses its record.
 func (s *standbySet) recordSenders(view *standbyView) {
 	senders := view.listing.Senders.omitNames(view.policy.unpromotable)
-	isConfirmed := func(sender walSender) bool { return slices.Contains(view.confirmed.senders, sender.getRun()) }
-	view.confirmed.senders = slices.DeleteFunc(view.confirmed.senders, func(run processRun) bool {
-		return !slices.ContainsFunc(view.listing.Senders, func(sender walSender) bool { return sender.getRun() == run })
-	})
+	view.confirmed = slices.DeleteFunc(view.confirmed, view.hasEnded)
 	for _, sender := range senders {
 		isAccounted, isSurplus := true, false
-		if !isConfirmed(sender) {
+		if !view.confirmed.hasSender(sender) {
 			key := getSenderKey(sender.Name)
-			isAccounted, isSurplus = view.countSenders(key, slices.DeleteFunc(senders.selectKey(key), isConfirmed))
+			isAccounted, isSurplus = view.countSenders(key, slices.DeleteFunc(senders.selectKey(key), view.confirmed.hasSender))
 		}
 		hasSender := func(standby unlistedStandby) bool { return standby.hasSender(sender) }
 		switch known := findElement(s.unlisted, hasSender); {
@@ -161,21 +188,17 @@ func (v *standbyView) isLive(sender walSender) bool {
 // Neither result is set while a reply or a flush is outstanding.
 func (v *standbyView) countSenders(key string, senders walSenders) (isAccounted, isSurplus bool) {
 	capacity := v.getSenderCapacity(key, senders)
-	hostCount := len(capacity.direct) + capacity.indirectCount
+	hostCount := capacity.directCount + capacity.indirectCount
 	if len(senders) > hostCount || capacity.hasLaggingSender {
 		live := slices.DeleteFunc(slices.Clone(senders), func(sender walSender) bool { return !v.isLive(sender) })
 		return false, len(live) > hostCount+capacity.pendingCount
 	}
-	if len(senders) == len(capacity.direct) {
+	if len(senders) == hostCount {
+		group := connectionGroup{receivers: capacity.receivers, isDirect: capacity.directCount == len(capacity.receivers)}
 		for _, sender := range senders {
-			v.confirmed.senders = append(v.confirmed.senders, sender.getRun())
+			group.senders = append(group.senders, sender.getRun())
 		}
-		if v.confirmed.receivers == nil {
-			v.confirmed.receivers = map[string]processRun{}
-		}
-		for _, report := range capacity.direct {
-			v.confirmed.receivers[report.endpoint.formatHost()] = report.getReceiverRun()
-		}
+		v.confirmed = append(v.confirmed, group)
 	}
 	return true, false
 }

@@ -221,21 +221,28 @@ func TestHostHidesNoUnlistedStandbyOfItsName(t *testing.T) {
 	}
 }
 
-func TestSilentHostAccountsOnlyForAConnectionThatItReportedToThePrimary(t *testing.T) {
+func TestHostAccountsOnlyForAConnectionThatItReported(t *testing.T) {
+	const primaryAddress, unknownAddress = "db-1:5432", "db-3:5432"
+	same, later := walSender{50, 1, "a", false, 200}, walSender{60, 2, "a", false, 200}
+	silent, stopping, detached := probeResult{err: errNoReply}, probeResult{err: &pgconn.PgError{Code: "57P03"}}, buildStreamingReport().probeResult
 	for name, test := range map[string]struct {
 		upstream      string
 		laterSender   walSender
+		laterReply    probeResult
 		expectedCount int
 	}{
-		"the same connection": {"db-1:5432", walSender{50, 1, "a", false, 200}, 0},
-		"a later connection":  {"db-1:5432", walSender{60, 2, "a", false, 200}, 1},
-		"unknown upstream":    {"db-3:5432", walSender{50, 1, "a", false, 200}, 1},
+		"the same connection":                {primaryAddress, same, silent, 0},
+		"a later connection":                 {primaryAddress, later, silent, 1},
+		"unknown upstream":                   {unknownAddress, same, silent, 0},
+		"later connection, unknown upstream": {unknownAddress, later, silent, 1},
+		"sender outlasts the receiver":       {unknownAddress, same, detached, 1},
+		"sender outlasts the server":         {unknownAddress, same, stopping, 1},
 	} {
 		var set standbySet
 		view := buildOneSenderView(buildStreamingReport())
-		view.listing.primaryAddresses, view.reports["db-2:5432"].upstreamAddresses = []string{"db-1:5432"}, []string{test.upstream}
+		view.listing.primaryAddresses, view.reports["db-2:5432"].upstreamAddresses = []string{primaryAddress}, []string{test.upstream}
 		set.recordSenders(view)
-		view.listing.Senders, view.reports["db-2:5432"] = walSenders{test.laterSender}, &hostReport{probeResult: probeResult{err: errNoReply}, askedLSN: 200}
+		view.listing.Senders, view.reports["db-2:5432"] = walSenders{test.laterSender}, &hostReport{probeResult: test.laterReply, askedLSN: 200}
 		if set.recordSenders(view); len(set.unlisted) != test.expectedCount {
 			t.Errorf("%s: the unlisted standbys are %v, expected %d", name, set.unlisted, test.expectedCount)
 		}
