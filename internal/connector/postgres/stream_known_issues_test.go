@@ -70,3 +70,24 @@ func TestRowWithNeitherFormatDiscardsNoOtherFamily(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, symptom)
 }
+
+func TestNestedPredicateOfAPartialIndexServesMisses(t *testing.T) {
+	var schema string
+	var tables []config.PostgresTable
+	for index, predicate := range []string{"status IN ('a', 'b') OR is_pinned", "status = 'a' AND day IS NULL OR is_pinned AND day IS NULL"} {
+		name := fmt.Sprint("t", index)
+		schema += fmt.Sprintf(`CREATE TABLE %[1]s (id int PRIMARY KEY, sku int NOT NULL, status text, is_pinned bool, day date); ALTER TABLE %[1]s REPLICA IDENTITY FULL;
+			CREATE UNIQUE INDEX ON %[1]s (sku) WHERE %[2]s; INSERT INTO %[1]s VALUES (1, 1, 'a', false);`, name, predicate)
+		tables = append(tables, config.PostgresTable{Keys: name + ":<sku>", Table: name, ValueColumn: "id", Where: predicate})
+	}
+	f := startFleet(t, schema, tables...)
+	catalog := f.openRowReader()
+	for _, table := range tables {
+		family := f.awaitFamily(table.Table)
+		symptom := catalog.queryRows(t.Context(), family, family.BuildLookup([][]string{{"1"}}), func([][]byte) {})
+		if symptom != nil && !errors.Is(symptom, cdc.ErrSchemaChanged) {
+			t.Fatal(symptom)
+		}
+		knownissue.ExpectFailure(t, symptom)
+	}
+}
