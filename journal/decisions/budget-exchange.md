@@ -70,10 +70,10 @@ The store now [recognizes a copy of its files](../defects/origin/create-log-trus
 
 **Confirming a lowering only once PostgreSQL has it** [is built](../defects/admission/lowering-confirmed-before-the-database.md). With PostgreSQL, a confirmed lowering now survives any restore that leaves the database alone.
 
-**Waiting for the listed holders** cannot work, with any list. Holders keep the budget in memory, so let the second history restart the paused holder too. Every listed process then answers at once, with the restored budget.
+**Waiting for the listed holders** would cover a listed holder that is paused, and stop all misses while any listed machine is down. That trade-off was not taken, because no list ends the fault. Holders keep the budget in memory, so let the second history restart the paused holder too. Every listed process then answers at once, with the restored budget.
 Giving holders a disk only adds that disk to the snapshot.
 
 That leaves no rule. In the second history without a survivor, no state in the system depends on the lowering: each process has the bytes of the first history and receives its messages, so it sends the same reads.
 The lowering may be to 1, so a fleet that is right in the second history reads at most one key a second after every power loss. The brief requires that a cold fleet refills at its budget, and the first history is that fleet.
 An operator's confirmation after each power loss is no way out: it is the statement of the budget that `create-log --budget` already asks of a restore, moved to every start that is none.
-A silent holder changes nothing, since the first history has one too. It can only end the overrun, which it does when it connects.
+A silent holder ends the overrun when it connects.

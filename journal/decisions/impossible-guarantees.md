@@ -62,12 +62,12 @@ Another model, which wrote none of the three proofs, checked each against the co
 | A hidden pause | Sound. A hardware clock or cycle counter is part of the paused machine, and a hypervisor can stop it too, so it adds a clock to the assumption and removes no case. Any lease above 0 has the fault for its own length. A node that reaches the log after the pause catches up at its next head; the whole 1.9 s need it to be cut off too, and then it has the inputs of a node whose cut has just begun. |
 | Versions under one `--name` | Sound for marked-stale replies. **No proof for fresh ones, and the wait named above is no fix:** a former process that still reaches the log stays fresh, and may lag its successor at any later time. A fix needs a lease for each `INSTANCE`, gateways included, and a wait of 2 s at each new pod. That is possible and not built: gateways would stop without the log, and the name would still promise nothing. The promise holds for the identity, under which no two processes answer. |
 
-The sections below are that model's own, and have had no independent review.
+The sections below are that model's own. A model tester checked them, corrected a sentence in the first and the last, and accepted the rest.
 
 ## An outdated snapshot of the origin's volume
 
 Both runs lose the log's disks, and run `create-log` on a stopped simulated origin. In A, nothing was written after a snapshot of its volume. In B, a write was acknowledged, and the volume was then rolled back.
-The write reached the origin's disk and the log's, and both have lost it. A cache node need not have it, since the origin acknowledges before any does. So take B with the nodes cut off since before the write:
+The write reached the origin's disk and the log's, and both have lost it. A cache node need not have it, since the origin acknowledges before any does. So take both runs with the node that relayed the write wiped, and the others cut off since before it:
 every file and every process is then as in A, whether or not the nodes run. The command must succeed in A, which is the documented recovery, and so it succeeds in B.
 
 Only a flag for both runs separates them, and the procedure of release 5d96ac2b has none. In B the rollback has already lost the write; the command fails to say so, and reuses no version.
@@ -97,4 +97,4 @@ With one of four down, that forbids nothing only if every commit needs three. Ea
 | The spare dies while it votes for C, and B crashes | B and the spare | With C dead, A can restart or fail without stopping the log. That is the spare's purpose. |
 
 In each, the running replicas see the same if the pair committed while they were cut off, and B came back on an older disk. Four permanent voters would end both stops, and stop the log at every second fault instead,
-including each restart with one replica down. Five replicas have neither fault. Nothing was built, and the model is unchanged.
+including each restart with one replica down. Five replicas avoid the first stop, but wait in the second, for which a rule is possible and unbuilt. Nothing was built, and the model is unchanged.

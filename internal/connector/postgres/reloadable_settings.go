@@ -17,6 +17,9 @@ import (
 	"example.com/lodestar/internal/origin/rowstore"
 )
 
+// minRevision exceeds every Unix time in microseconds, with which a standby of an earlier release dates its file.
+const minRevision = 1 << 62
+
 // reloadableSettings are those that outlast a takeover.
 type reloadableSettings struct {
 	// Revision rises with each change of the settings in force. It is 0 in those of a config file.
@@ -150,7 +153,7 @@ func (s *settingsStore) saveLocalAsStored() error {
 		return nil
 	}
 	next := s.local
-	next.Revision = s.stored.Revision + 1
+	next.Revision = max(s.stored.Revision+1, minRevision)
 	encoded := next.encode()
 	if err := s.store.SaveBackendConfig(encoded); err != nil {
 		return fmt.Errorf("%w: %w", cdc.ErrStore, err)

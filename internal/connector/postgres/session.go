@@ -275,7 +275,7 @@ func (s *session) openConnections() (err error) {
 	opening.Go(s.writer.open)
 	opening.Go(s.openSenderReader)
 	opening.Go(func() (err error) {
-		s.cancelProbe.conn, err = s.openConnection(s.getApplicationName(), markerSettings)
+		s.cancelProbe.conn, err = s.openConnection(s.getApplicationName(), probeSettings)
 		return err
 	})
 	s.markerCatalog, err = newCatalogReader(s.ctx, s.control, s.searchPath, s.config.GetSlot())

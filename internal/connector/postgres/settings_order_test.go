@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"testing"
+	"time"
 
 	"example.com/lodestar/internal/config"
 	"example.com/lodestar/internal/origin/rowstore"
@@ -140,6 +141,17 @@ func TestCreateLogPutsItsConfigFileInForce(t *testing.T) {
 		}
 		return err
 	}))
+}
+
+// A standby of the previous release applies its file if that has a higher revision, which is a Unix time in microseconds.
+func TestRevisionExceedsEveryTimeOfThePreviousRelease(t *testing.T) {
+	f := newFleet(t, productsSchema)
+	first, _ := f.startReplicas()
+	f.requireNoError(first.Reload(t.Context(), f.buildNameConfig()))
+	loaded := &settingsStore{store: first.connector.store}
+	if f.requireNoError(loaded.loadStored()); time.UnixMicro(loaded.stored.Revision).Year() < 9999 {
+		t.Errorf("the revision is %d, expected one above every Unix time in microseconds", loaded.stored.Revision)
+	}
 }
 
 // takeOver calls stopActive, and expects the session of successor to have a standby monitor.

@@ -17,6 +17,10 @@ const (
 	budgetRetryDelay   = time.Second
 )
 
+// probeSettings let the session's probe connection write the slot's record. It has other users, and
+// statementTimeout would close it, so it waits neither for a standby nor for a lock.
+var probeSettings = mergeSettings(map[string]string{"lock_timeout": "50ms"}, markerSettings)
+
 // exchangeBudget applies a reduction that only the slot's record knows, and then brings that record up to date.
 func (c *connector) exchangeBudget(ctx context.Context, runInTurn func(func(*host.Host)), conn *pgconn.PgConn, stored *storedSlotRecord) error {
 	next := stored.slotRecord

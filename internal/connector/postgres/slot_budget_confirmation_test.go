@@ -33,3 +33,21 @@ func TestLoweringIsConfirmedOnlyOnceTheDatabaseHasIt(t *testing.T) {
 		t.Fatalf("the slot's record has the budget %d, expected 100", stored.budget.FleetBudget)
 	}
 }
+
+// A statement that reached its timeout would close the connection, and so end the session.
+func TestLockOnTheSlotsRecordFailsOnlyTheBudgetsWrite(t *testing.T) {
+	f := startFleet(t, productsSchema, priceTable)
+	f.expectValue("price:{1}", "1.00")
+	initial, holder := f.connector.session.Load(), f.connect()
+	_, err := holder.Exec(f.Context(), "BEGIN; LOCK pg_largeobject IN SHARE MODE").ReadAll()
+	f.requireNoError(err)
+	f.origin.env.Do(func() { f.origin.SetBudget(100, func(error) {}) })
+	if err := initial.recordBudget(f.connector.slotRecord.Load().fleetID); getStatementError(err) == nil {
+		t.Fatalf("recordBudget = %v, expected the server's lock timeout", err)
+	}
+	closeConnection(holder)
+	f.waitUntil("the slot's record has the budget", func() bool { return f.connector.slotRecord.Load().budget.FleetBudget == 100 })
+	if f.connector.session.Load() != initial {
+		t.Fatal("the session has ended, expected it to outlast the lock")
+	}
+}

@@ -28,19 +28,32 @@ func (r *stepRun) applyMappings() error {
 	origins := r.fleet.listProcesses(pki.RoleOrigin)
 	if err = errors.Join(killProcesses(r.ctx, origins...), r.fleet.startProcesses(origins...)); err == nil && len(r.shard.origins) > 1 {
 		// An enclosing step may keep every replica from becoming active. None then serves the former mappings.
-		r.recordOutcome("apply an edit", retryUntilTimeout(r.ctx, recoveryTimeout/3, r.applyPendingEdit))
+		pending := retryUntilTimeout(r.ctx, recoveryTimeout/3, r.applyPendingEdit)
+		if r.recordOutcome("apply an edit", pending); errors.Is(pending, errEditPending) {
+			return pending
+		}
 	}
 	return err
 }
 
-// applyPendingEdit returns nil if each active replica has its file's mappings in force. Otherwise it
-// repeats the reload, because a restart applies no edit while a replica is cut off.
+var errEditPending = errors.New("the active origin replica lacks the mappings of its config file")
+
+// applyPendingEdit returns nil if each active replica has its file's mappings in force.
+// It repeats the reload while a replica is cut off, because a restart then applies no edit.
 func (r *stepRun) applyPendingEdit() error {
 	origins := r.fetchStatus().GetOrigins()
-	if origins.IsComplete() && !slices.ContainsFunc(origins, func(origin *status.Origin) bool { return origin.IsStandby || origin.HasPendingEdit }) {
+	if !origins.IsComplete() || slices.ContainsFunc(origins, func(origin *status.Origin) bool { return origin.IsStandby }) {
+		return errors.New("a shard has no active origin replica")
+	}
+	if !slices.ContainsFunc(origins, func(origin *status.Origin) bool { return origin.HasPendingEdit }) {
 		return nil
 	}
-	return errors.Join(errors.New("an origin lacks its file's mappings"), r.fleet.runCommand(r.ctx, "reload", "--timeout", "3s"))
+	for _, p := range r.fleet.logProxies {
+		if p.stallCount.Load() > 0 {
+			return errors.Join(errEditPending, r.fleet.runCommand(r.ctx, "reload", "--timeout", "3s"))
+		}
+	}
+	return errEditPending
 }
 
 // changeMapping gives a family another value column, and one another filter.

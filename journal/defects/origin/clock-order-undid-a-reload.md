@@ -6,3 +6,4 @@
 - **Fix:** [a takeover applies no file](../../decisions/config-edits.md), which has the alternatives and the cost. An edit applies at a reload, or once every replica has read it.
 - **Tests:** `TestReplicaThatReadsAnEarlierEditLateKeepsTheLaterOne` and `TestRevertOnAStandbyReachesTheActiveReplica` were expected failures. `TestEditNeedsEveryReplica` and `TestReportFromBeforeAReloadAppliesNoEdit` are new.
 - **Elsewhere:** `create-log` also took a changed file for a later one.
+- **A regression, found by the next model tester:** during an upgrade, a standby of e8156078 compared its file's date with the new counter, and took an unchanged file for the later one. The counter now starts above every such date (`TestRevisionExceedsEveryTimeOfThePreviousRelease`). Until its upgrade, that standby still applies an edit that it reads late.
