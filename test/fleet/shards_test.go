@@ -109,7 +109,7 @@ func TestOperatorCommandsOnShards(t *testing.T) {
 	f.stopProcess("log-s1-1")
 	f.editConfig(func(fleet *config.Fleet) { fleet.Shards[1].LogReplicas[1].Host = "127.0.0.2" })
 	f.startProcess("log-s1-1", "--data-dir", t.TempDir())
-	f.expectResult(true, `log-s1-1 at 127.0.0.2:\d+ is a voter`, "replace-log", "log-s1-1")
+	f.expectResult(true, `log-s1-1 at 127.0.0.2:\d+ has joined the log`, "replace-log", "log-s1-1")
 
 	f.expectResult(false, "no other ready node", "drain", "cache-r1-1")
 	f.expectResult(true, "handed over 2 partitions", "drain", "cache-r0-2")
