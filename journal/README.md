@@ -271,6 +271,7 @@
 | [postgres-batch-on-an-empty-table.md](defects/postgres/postgres-batch-on-an-empty-table.md) | A batch into an empty table crashed the origin |
 | [postgres-batch-version-order.md](defects/postgres/postgres-batch-version-order.md) | A batch published its writes out of order |
 | [postgres-batches-fill-lock-table.md](defects/postgres/postgres-batches-fill-lock-table.md) | Batches over many partitioned tables filled PostgreSQL's lock table |
+| [postgres-filled-partition-passed-for-empty.md](defects/postgres/postgres-filled-partition-passed-for-empty.md) | An attached partition with rows passed for an empty one |
 | [postgres-filter-in-a-first-partition.md](defects/postgres/postgres-filter-in-a-first-partition.md) | A row that left the filter in a table's first partition stayed cached |
 | [postgres-condition-after-a-type-change.md](defects/postgres/postgres-condition-after-a-type-change.md) | A valid conditional write was an error after a change of type |
 | [postgres-default-in-a-batch.md](defects/postgres/postgres-default-in-a-batch.md) | A function in a batch published values that were rolled back, or missed an earlier write |
@@ -293,6 +294,7 @@
 | [postgres-lock-table.md](defects/postgres/postgres-lock-table.md) | A few misses filled PostgreSQL's lock table |
 | [postgres-lock-waits-add-up.md](defects/postgres/postgres-lock-waits-add-up.md) | Lock waits added up and failed other tables' writes |
 | [postgres-locked-catalog-row.md](defects/postgres/postgres-locked-catalog-row.md) | A former lock of a catalog row refused a family |
+| [postgres-nested-predicate.md](defects/postgres/postgres-nested-predicate.md) | A nested predicate of a partial index refuses every miss |
 | [postgres-one-table-stops-the-stream.md](defects/postgres/postgres-one-table-stops-the-stream.md) | One table's row stops the stream of every family |
 | [postgres-oversized-list.md](defects/postgres/postgres-oversized-list.md) | One reader of an oversized list got other keys' misses refused |
 | [postgres-locked-partition.md](defects/postgres/postgres-locked-partition.md) | A lock on one partition failed other tables' writes |

@@ -34,6 +34,7 @@ func TestNewPartitionWithOnlyDefaultedColumnsIsNoGap(t *testing.T) {
 	const (
 		attach = "; ALTER TABLE stock ATTACH PARTITION stock_2 FOR VALUES FROM (100) TO (200)"
 		insert = "; INSERT INTO stock_2 VALUES (100, 1)"
+		grant  = "; GRANT SELECT (ctid, id, quantity) ON stock_2 TO PUBLIC"
 	)
 	for name, test := range map[string]struct {
 		migration string
@@ -43,6 +44,8 @@ func TestNewPartitionWithOnlyDefaultedColumnsIsNoGap(t *testing.T) {
 		"with its own default":    {"CREATE TABLE stock_2 PARTITION OF stock (quantity DEFAULT 1) FOR VALUES FROM (100) TO (200)", true},
 		"filled without defaults": {"CREATE TABLE stock_2 (id bigint NOT NULL, quantity int NOT NULL)" + insert + attach, false},
 		"filled with defaults":    {"CREATE TABLE stock_2 (LIKE stock INCLUDING ALL)" + insert + attach, false},
+		"grant before attach":     {"CREATE TABLE stock_2 (LIKE stock)" + insert + grant + attach, false},
+		"grant after attach":      {"CREATE TABLE stock_2 (LIKE stock)" + insert + attach + grant, false},
 		"default after attach":    {"CREATE TABLE stock_2 (LIKE stock)" + insert + attach + "; ALTER TABLE stock_2 ALTER quantity SET DEFAULT 1", false},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -111,6 +111,9 @@ SELECT to_json(description) FROM (SELECT root.id::int8 AS id, is_being_altered A
 	(SELECT json_object_agg(t.id, t) FROM (` + typesQuery + `) t) AS types,
 	(SELECT to_json(p) FROM (` + publicationQuery + `) p) AS publication) description`
 
+// creationQuery returns a row that only the creation of table c writes: its row type's dependency on it. A GRANT rewrites even a system column's row.
+const creationQuery = `SELECT xmin, cmin, xmax FROM pg_depend WHERE classid = 'pg_type'::regclass AND objid = c.reltype AND refobjid = c.oid AND deptype = 'i'`
+
 // ATTACH PARTITION and DETACH PARTITION update the row of each user column. A row that the
 // command that created the table wrote, and that is inherited, thus shows that neither has run. So does one of the
 // next command ID, which stores the inherited defaults: an insert before an ATTACH PARTITION would have used that ID.
@@ -121,9 +124,9 @@ SELECT c.oid::int8 AS id, (SELECT quote_ident(nspname) FROM pg_namespace WHERE o
 	(SELECT xmin::text FROM pg_namespace WHERE oid = relnamespace) AS schemaVersion,
 	ARRAY(SELECT xmin FROM pg_index WHERE indrelid = c.oid AND ` + isIdentityIndex + `)::text AS identityVersion,
 	ARRAY(SELECT xmin FROM pg_inherits WHERE inhrelid = c.oid)::text AS link,
-	(SELECT xmin::text::int8 FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1) AS creatorID,
-	relfilenode IN (0, c.oid) AND EXISTS (SELECT FROM pg_attribute created, pg_attribute inherited
-		WHERE created.attrelid = c.oid AND created.attnum = -1 AND inherited.attrelid = c.oid AND inherited.attinhcount > 0
+	(SELECT xmin::text::int8 FROM (` + creationQuery + `) created) AS creatorID,
+	relfilenode IN (0, c.oid) AND EXISTS (SELECT FROM (` + creationQuery + `) created, pg_attribute inherited
+		WHERE inherited.attrelid = c.oid AND inherited.attinhcount > 0
 		AND inherited.xmin = created.xmin AND inherited.cmin::text::int8 - created.cmin::text::int8 IN (0, 1)
 		AND inherited.xmax = 0 AND created.xmax = 0) AS isCreatedEmpty,
 	CASE WHEN relispartition THEN (SELECT inhparent::int8 FROM pg_inherits WHERE inhrelid = c.oid) END AS parentID, partition_key.*,
