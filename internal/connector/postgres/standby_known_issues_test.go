@@ -33,6 +33,10 @@ func checkUnlistedRecord(set *standbySet) error {
 // Two standbys were given one name. The host's upstream address may be a proxy of the primary, or the standby that has the sender.
 func TestStreamingHostOfAnUnknownUpstreamHidesNoStandbyOfItsConfiguredName(t *testing.T) {
 	set := standbySet{hosts: []listedHost{{address: "db-2:5432", role: roleWithdrawn, senderKey: getSenderKey("a")}}}
-	set.recordSenders(buildOneSenderView(buildStreamingReport()))
-	knownissue.ExpectFailure(t, checkUnlistedRecord(&set))
+	view := buildOneSenderView(buildStreamingReport())
+	set.recordSenders(view)
+	t.Run("host replies", func(t *testing.T) { knownissue.ExpectFailure(t, checkUnlistedRecord(&set)) })
+	view.reports["db-2:5432"] = &hostReport{probeResult: probeResult{err: errNoReply}, askedLSN: 200}
+	set.recordSenders(view)
+	t.Run("host has fallen silent", func(t *testing.T) { knownissue.ExpectFailure(t, checkUnlistedRecord(&set)) })
 }
