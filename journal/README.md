@@ -504,6 +504,7 @@
 
 | File | Subject |
 | --- | --- |
+| [audit-needed-an-unchanged-key.md](defects/tests/audit-needed-an-unchanged-key.md) | The audit's test never timed a change in Redis on starved cores |
 | [connector-tests-on-a-stalling-host.md](defects/tests/connector-tests-on-a-stalling-host.md) | The PostgreSQL connector's tests failed on a host that stalls |
 | [metered-seeds-did-not-replay.md](defects/tests/metered-seeds-did-not-replay.md) | Seeds on simulated cores did not replay |
 | [mock-node-reset-its-replies.md](defects/tests/mock-node-reset-its-replies.md) | A mock node's reset discarded replies that it had counted |

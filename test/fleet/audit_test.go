@@ -96,6 +96,15 @@ func flipRows(ctx context.Context, t *testing.T, server *postgrestest.Server, ca
 				t.Error(err)
 			}
 		}
+		// Redis is timed only by a key that stays unchanged through its comparison, which a busy machine prolongs beyond every period above.
+		if id := 1000 + tick; tick%25 == 0 {
+			if _, err = conn.Exec(t.Context(), "INSERT INTO stock VALUES ($1, 0)", id); err == nil {
+				err = cacheAside.Set(t.Context(), fmt.Sprintf("shop:stock:{%d}", id), 0, 0).Err()
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		}
 		time.Sleep(20 * time.Millisecond)
 	}
 }
