@@ -18,7 +18,7 @@ Each is from a fresh clone with `CI=true`, on 32 cores unless it says otherwise.
 | 8990905d, 8 cores | A load average of up to 100 | 13 stages passed. The checkout was then changed under it by mistake, so its later stages do not count, and it was stopped. |
 | 43df3a0f, 8 cores | None, apart from a few seconds of merging reports | Passed in 2,852 s, with a warm build cache |
 | e8156078, 8 cores | None; another machine | Passed in 2,688 s |
-| cf7dcd71, 8 cores | A load average of 100 to 200 | `fleet` failed: a test expected a former message, and [the audit's test](../defects/tests/audit-needed-an-unchanged-key.md). `model` was interrupted, `kubernetes` passed, and the run was stopped. Beside it, the catching tests of `verify/sim` passed their timeout of 20 minutes. |
+| cf7dcd71, 8 cores | A load average of 100 to 200 | `fleet` failed: a test expected a former message, and [the audit's test](../defects/tests/audit-needed-an-unchanged-key.md). `model` was interrupted, `kubernetes` passed, and the run was stopped. Beside it, the catching tests of `verify/sim` passed their timeout of 20 minutes, and on a later commit `patroni` had five refusals during maintenance. |
 
 At 66419ea5:
 
