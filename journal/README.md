@@ -506,6 +506,7 @@
 | --- | --- |
 | [audit-needed-an-unchanged-key.md](defects/tests/audit-needed-an-unchanged-key.md) | The audit's test never timed a change in Redis on starved cores |
 | [connector-tests-on-a-stalling-host.md](defects/tests/connector-tests-on-a-stalling-host.md) | The PostgreSQL connector's tests failed on a host that stalls |
+| [expired-fills-were-not-counted.md](defects/tests/expired-fills-were-not-counted.md) | `long-pause` counted no rejected fill |
 | [metered-seeds-did-not-replay.md](defects/tests/metered-seeds-did-not-replay.md) | Seeds on simulated cores did not replay |
 | [mock-node-reset-its-replies.md](defects/tests/mock-node-reset-its-replies.md) | A mock node's reset discarded replies that it had counted |
 | [model-did-not-recover.md](defects/tests/model-did-not-recover.md) | Two schedules of the PostgreSQL model did not recover on a busy machine |

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/lodestar/internal/format/wire"
 	"example.com/lodestar/internal/frontend"
 	"example.com/lodestar/internal/keyspace"
 	"example.com/lodestar/internal/placement"
@@ -145,6 +146,36 @@ func TestFillFromBeforeGapIsNotCovered(t *testing.T) {
 	early.wait()
 	f.run(2 * time.Second)
 	owner.get(priceKey).expectValue(2, false)
+}
+
+// After a pause, the end of a connection or a refusal can precede the fill's timer.
+func TestFillThatEndsWithoutAValueAfterAPauseIsCounted(t *testing.T) {
+	for name, endFetch := range map[string]func(*testFleet, *testNode){
+		"closed connection": func(_ *testFleet, owner *testNode) {
+			for _, admission := range owner.admissions {
+				owner.fills.AbandonFetches(admission)
+			}
+		},
+		"refusal": func(f *testFleet, owner *testNode) {
+			owner.fills.HandleReply(&wire.FetchReply{ID: f.backend.lastFetch.ID, Status: wire.FetchRefused, Reason: frontend.ReasonOverBudget})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, 1)
+			f.writeUnseen(priceKey)
+			f.backend.originLatency = 500 * time.Millisecond
+			owner := f.nodes["r0-0"]
+			f.run(time.Second)
+			owner.get(priceKey)
+			f.run(10 * time.Millisecond)
+			owner.process.Pause()
+			f.run(90 * time.Second)
+			endFetch(f, owner)
+			owner.process.Resume()
+			f.run(time.Second)
+			f.expectCounter(owner.metrics.fillsExpired, 1)
+		})
+	}
 }
 
 func TestFillThatOutlastsPauseIsCounted(t *testing.T) {

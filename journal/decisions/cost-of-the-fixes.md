@@ -57,3 +57,11 @@ Three alternating runs on 32 cores, against e8156078. The first two rows give ea
 
 \* The run's cores waited 23 to 26 s in all for the host; the others' waited at most 7 s. That row therefore shows neither a cost nor its absence.
 The store's own benchmarks did not finish within their run's timeout, so the cost of the new eviction for one insert is not measured.
+
+At ddc1ebbd, again in three alternating runs:
+
+| Figure | e8156078 | ddc1ebbd |
+| --- | --- | --- |
+| A spike of 1 MB reads at five times a gateway's link, on 40 nodes: answered in its last 2 s | 0.1%, 1.1%, 1.1% | 32.0%, 29.9%, 29.9% |
+| The last refusal after it, s | 5.5, 2.1, 1.8 | 0.6, 0.2, 0.4 |
+| A running origin's peak memory under 180 transactions of 17 MB, MiB | 3,080, 3,189, 3,180 | 1,288, 1,267, 1,257 |

@@ -19,6 +19,7 @@ Each is from a fresh clone with `CI=true`, on 32 cores unless it says otherwise.
 | 43df3a0f, 8 cores | None, apart from a few seconds of merging reports | Passed in 2,852 s, with a warm build cache |
 | e8156078, 8 cores | None; another machine | Passed in 2,688 s |
 | cf7dcd71, 8 cores | A load average of 100 to 200 | `fleet` failed: a test expected a former message, and [the audit's test](../defects/tests/audit-needed-an-unchanged-key.md). `model` was interrupted, `kubernetes` passed, and the run was stopped. Beside it, the catching tests of `verify/sim` passed their timeout of 20 minutes, and on a later commit `patroni` had five refusals during maintenance. |
+| ddc1ebbd, 8 cores | The host took up to half of the cores | `fleet` failed in [`long-pause`](../defects/tests/expired-fills-were-not-counted.md). The stages after `kubernetes` were left to the next commit. |
 
 At 66419ea5:
 

@@ -52,6 +52,13 @@ func (m *Manager) isExpired(sent *fetch) bool {
 	return m.env.Now().Sub(sent.sentAt) > m.getFetchTimeout(sent)+maxFetchDelay
 }
 
+// countIfExpired takes a fetch that ends without a value. After a pause, that can precede the timer which would count it.
+func (m *Manager) countIfExpired(sent *fetch) {
+	if m.isExpired(sent) {
+		m.options.Metrics.Expired.Inc()
+	}
+}
+
 func (m *Manager) sendFetch(f *Fill, target *Peer, mode wire.FetchMode) {
 	now := m.env.Now()
 	if p := f.partition; f.Fence.Epoch != p.Epoch {
@@ -121,6 +128,7 @@ func (m *Manager) takeFetch(id uint64) *fetch {
 func (m *Manager) AbandonFetches(closed *Peer) {
 	for _, sent := range m.fetches.slots {
 		if sent != nil && sent.peer == closed {
+			m.countIfExpired(sent)
 			m.takeFetch(sent.ID)
 			m.wakeFillBy(sent.fill, m.env.Now())
 		}
@@ -203,6 +211,7 @@ func (m *Manager) holdsReplacedVersion(f *Fill, reply *wire.FetchReply) bool {
 // fill's fence admits it.
 func (m *Manager) admitReply(sent *fetch, reply *wire.FetchReply, o *Observation) *Observation {
 	if reply.Kind != keyspace.KindValue && reply.Kind != keyspace.KindAbsent {
+		m.countIfExpired(sent)
 		return nil
 	}
 	f, evidence := sent.fill, reply.Evidence
