@@ -521,6 +521,7 @@
 | [tests-on-two-cores.md](defects/tests/tests-on-two-cores.md) | The tests failed on two cores with PostgreSQL installed |
 | [tests-that-timed-the-machine.md](defects/tests/tests-that-timed-the-machine.md) | In-process tests failed on a slow or pausing machine |
 | [simulated-row-lock-outlived-its-session.md](defects/tests/simulated-row-lock-outlived-its-session.md) | The simulated database kept a killed origin's row lock |
+| [three-mutants-survived-the-fixes.md](defects/tests/three-mutants-survived-the-fixes.md) | Three mutants survived after unrelated fixes |
 | [transfer-latency-test.md](defects/tests/transfer-latency-test.md) | A weakened test no longer showed that transfers yield to reads |
 | [verify-fleet-after-a-lowered-budget.md](defects/tests/verify-fleet-after-a-lowered-budget.md) | `verify-fleet` counted a no-op as a write |
 | [weakened-scenarios.md](defects/tests/weakened-scenarios.md) | Scenarios and simulated checks had been loosened |

@@ -67,6 +67,9 @@ func TestUpgradeKeepsADiscoveredStandbyUntilItsWithdrawal(t *testing.T) {
 func TestUpgradeKeepsAStandbyBesideACascadingHostOfItsName(t *testing.T) {
 	for isCascading, expectedCount := range map[bool]int{true: 2, false: 0} {
 		set, view := migrateStandbySet(t, &namedStandbySet{senderIDs: []int64{50, 60}, hostRuns: []int64{11, 12}}), buildOneSenderView(buildStreamingReport())
+		if len(set.unlisted) != 2 {
+			t.Fatalf("the unlisted standbys are %v before any host has replied, expected 2", set.unlisted)
+		}
 		second := buildStreamingReport()
 		second.StartUnixMicro, view.reports["db-3:5432"] = 12, second
 		view.listing.Senders = append(view.listing.Senders, walSender{60, 2, "a", false, 200})
